@@ -18,12 +18,15 @@ A batch is folded whole, and that reader cannot be split by key.
 **How it showed.** One input of a union was held back, and 200 small windows of the other then went in one or two pieces. A reader with 100 aggregates and `ORDER BY` was stopped for a step of 17 MB, on a heap of 32 MB.
 So was one with ten `MAX`es of a text of 2 kB. Wide rows alone did not show it, and nor did a reader that only computes columns: that holds its inputs once, and computes as its window closes.
 
-**Fix.** `RowWeight` works out from each reader's plan what its partial takes for a row: so much for each value, and so many copies of the row's own bytes. A piece is cut by both, to the limit of a step that cannot be split.
+**Fix.** `RowWeight` works out from each reader's plan what its partial takes for a row: so much for each value, and so many copies of the row's own bytes. A backlog is cut between two windows, once the piece has a second of them and weighs half the limit of a step that cannot be split.
 That limit goes by the heap alone. The old one fell as state grew, so it could be lower when the piece was folded than when it was cut.
+
+**The first fix slowed other readers.** It cut pieces by weight anywhere. A model testing it grouped one reader by a `CASE` of 300 labels, which were all counted. Pieces fell to 300 rows, and every reader of that query fell ever further behind, even after a `DROP`.
+Now a `CASE` weighs as its longest label, only live readers count, and no window or second is cut up for a reader's sake (`DerivedMemoryTest.aHeavyReaderDoesNotSlowTheOthers`).
 
 **Tests.** `DerivedMemoryTest.aReaderWithManyAggregatesOutlivesABacklog` and `soDoesOneThatCopiesWideRows`. Both failed before.
 
-**Cost.** Pieces are smaller on small heaps: at most about 50,000 rows on 512 MiB, and fewer under a wide reader. From 2 GiB the limit of 1 MiB comes first for ordinary readers, as it did.
+**Cost.** Pieces are smaller on small heaps: at most about 50,000 rows on 512 MiB. From 2 GiB the limit of 1 MiB comes first, as it did. Under a very heavy reader, a backlog goes in at a second of windows a tick.
 
 **What is left.** A plan does not say how long the texts of a joined table are. A reader that groups a backlog by long ones meets the limit for a step, as it would on any stream.
 

@@ -1,5 +1,6 @@
 package dev.millrace.simulator;
 
+import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.delivery.ResultLine;
@@ -50,6 +51,25 @@ class DerivedMemoryTest {
     @Test
     void soDoesOneThatCopiesWideRows() {
         assertOutlivesABacklog("z".repeat(2000), 2, each(10, n -> ", MAX(t || '" + n + "') AS c" + n));
+    }
+
+    @Test
+    void aHeavyReaderDoesNotSlowTheOthers() {
+        scene.sql(
+                0,
+                "CREATE QUERY below AS SELECT id FROM TUMBLE(s, accepted_at, INTERVAL '1' SECOND) GROUP BY window_end, id;"
+                        + "CREATE QUERY light AS SELECT COUNT(*) AS n FROM below GROUP BY window_end;"
+                        + "CREATE QUERY heavy AS SELECT COUNT(*) AS n" + each(200, n -> ", MAX(id + " + n + ") AS c" + n)
+                        + " FROM below GROUP BY window_end");
+        scene.subscribe(0, "light");
+
+        for (int second = 0; second < 10; second++) {
+            scene.await(scene.ingest(0, LongStream.range(0, 10_000)));
+            scene.world.runFor(1000);
+        }
+        scene.world.runFor(1000);
+
+        assertThat(scene.results()).hasSize(10).containsOnly(10_000L);
     }
 
     /** The windows of one input all wait for the other, and each of them alone is small. */

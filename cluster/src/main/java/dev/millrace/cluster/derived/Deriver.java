@@ -1,5 +1,7 @@
 package dev.millrace.cluster.derived;
 
+import java.util.stream.Collectors;
+import java.util.HashMap;
 import dev.millrace.cluster.admission.Client;
 import dev.millrace.cluster.routing.Ingest;
 import dev.millrace.cluster.runtime.MemoryAccount;
@@ -40,6 +42,9 @@ final class Deriver {
     private static final int PIECE_BYTES = 1 << 20;
     private static final int LEAST_PIECE_BYTES = 384 << 10;
 
+    /** What a row takes in the partial of a reader that keeps a few values. */
+    private static final int LIGHT_ROW_BYTES = 128;
+
     /** A piece that takes twice as long is sent again, by this node or by one that steps in. */
     private static final long PIECE_MS = 750;
 
@@ -79,10 +84,9 @@ final class Deriver {
     private long piecesSent;
     private int pieceBytes = PIECE_BYTES;
     private long queryVersion = -1;
-    private long newestReaderId = -1;
 
-    /** The queue's own: the most of any reader so far. */
-    private RowWeight weight = RowWeight.LEAST;
+    /** The queue's own: by reader. */
+    private final Map<Long, RowWeight> weights = new HashMap<>();
 
     /** For the piece that is on its way. */
     private MemoryAccount.Share.Holding unsent;
@@ -191,14 +195,13 @@ final class Deriver {
         String ending = failure;
         int promptBytes = pieceBytes;
         long evenBytes = host.room().evenBytes();
-        List<RegisteredQuery> newReaders = takeNewReaders();
+        followReaders();
         MemoryAccount.Share share = host.room().share();
         host.queue()
                 .<Runnable>submit(
                         () -> {
                             try {
                                 rows.noteClosed(closeTimes);
-                                newReaders.forEach(reader -> weight = weight.max(RowWeight.of(reader.plan())));
                                 DerivedRows.Piece piece = cut(
                                         ready,
                                         through,
@@ -217,27 +220,34 @@ final class Deriver {
                         Runnable::run);
     }
 
-    private List<RegisteredQuery> takeNewReaders() {
+    private void followReaders() {
         Catalog catalog = host.view().catalog();
-        List<RegisteredQuery> readers = queryVersion == catalog.queryVersion()
-                ? List.of()
-                : catalog.queriesOn(stream.id())
-                        .filter(query -> query.id() > newestReaderId)
-                        .map(QueryInfo::registration)
-                        .toList();
-        queryVersion = catalog.queryVersion();
-        readers.forEach(reader -> newestReaderId = Math.max(newestReaderId, reader.id()));
-        return readers;
+        if (queryVersion != catalog.queryVersion()) {
+            queryVersion = catalog.queryVersion();
+            List<QueryInfo> readers = catalog.queriesOn(stream.id())
+                    .filter(query -> catalog.stop(query.id()) == null && !query.isDropped())
+                    .toList();
+            host.queue().post(() -> weigh(readers));
+        }
     }
 
-    /** On the queue. */
+    /** On the queue, as is the next. */
+    private void weigh(List<QueryInfo> readers) {
+        weights.keySet().retainAll(readers.stream().map(QueryInfo::id).collect(Collectors.toSet()));
+        RowWeight most = RowWeight.NONE;
+        for (QueryInfo reader : readers) {
+            most = most.max(weights.computeIfAbsent(reader.id(), id -> RowWeight.of(reader.registration().plan())));
+        }
+        rows.limitWeight(most, partialBytes());
+    }
+
     private DerivedRows.Piece cut(List<InputWindow> ready, long through, long mostBytes) {
-        long partialBytes = host.environment().memory().indivisiblePieceBytes();
-        return rows.cut(
-                ready,
-                through,
-                (int) Math.min(mostBytes, weight.mostBytesFor(partialBytes)),
-                weight.mostRowsFor(partialBytes));
+        return rows.cut(ready, through, (int) Math.min(mostBytes, partialBytes()), (int) (partialBytes() / LIGHT_ROW_BYTES));
+    }
+
+    /** Half of what a reader that cannot be split is sure of. */
+    private long partialBytes() {
+        return host.environment().memory().indivisiblePieceBytes() / 2;
     }
 
     /** A piece with no rows costs as much as any, so mere progress is sent only where a window is likely to close by it, or once in a while. */

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 public final class DerivedRows {
     private static final int BYTES_BESIDE_A_ROW = 4;
 
+    /** A stream takes a piece in each tick. With so much of its time in each, a heavy reader cannot make the others fall behind. */
+    private static final long SHORTEST_SPAN_MS = 1000;
+
     /**
      * The rows of one request.
      *
@@ -39,6 +42,8 @@ public final class DerivedRows {
     private @Nullable Walk walk;
     private boolean hasRow;
     private Place place;
+    private RowWeight weight = RowWeight.NONE;
+    private long mostWeight;
 
     /** It must be given every window that ends after {@code from.through()}. */
     public DerivedRows(Derivation plan, List<ColumnType> types, Place from) {
@@ -50,6 +55,12 @@ public final class DerivedRows {
     /** For windows that it has yet to be given. See {@link JoinTimes}. */
     public void noteClosed(Map<Long, Long> timesByEnd) {
         closeTimes.putAll(timesByEnd);
+    }
+
+    /** From now on a backlog is cut between two windows, once its piece weighs more than this. */
+    public void limitWeight(RowWeight ofARow, long most) {
+        weight = ofARow;
+        mostWeight = most;
     }
 
     /**
@@ -66,6 +77,11 @@ public final class DerivedRows {
         for (long bytes = 0, count = 0; bytes < mostBytes && count < mostRows; ) {
             if (walk == null && unread.isEmpty()) {
                 place = through > place.through() ? new Place(through, 0) : place;
+                break;
+            }
+            if (walk == null
+                    && weight.total(count, bytes) > mostWeight
+                    && unread.element().end() - spent.get(0).end() >= SHORTEST_SPAN_MS) {
                 break;
             }
             Walk rows = walk != null ? walk : openNext();

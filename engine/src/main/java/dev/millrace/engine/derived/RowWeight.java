@@ -1,5 +1,7 @@
 package dev.millrace.engine.derived;
 
+import dev.millrace.sql.plan.Operator;
+import java.util.LongSummaryStatistics;
 import dev.millrace.engine.sharing.FoldShape;
 import dev.millrace.records.ColumnType;
 import dev.millrace.sql.plan.Expr;
@@ -14,7 +16,7 @@ import java.nio.charset.StandardCharsets;
  * @param copies how often it may hold any one text of the row
  */
 public record RowWeight(long fixedBytes, int copies) {
-    public static final RowWeight LEAST = new RowWeight(128, 1);
+    public static final RowWeight NONE = new RowWeight(0, 0);
 
     /** A key, a number as text, or an aggregate's state of one value. */
     private static final int VALUE_BYTES = 32;
@@ -33,22 +35,19 @@ public record RowWeight(long fixedBytes, int copies) {
         return new RowWeight(Math.max(fixedBytes, other.fixedBytes), Math.max(copies, other.copies));
     }
 
-    /** A piece within both this and {@link #mostBytesFor} makes a partial of at most so many bytes, unless one row makes more. */
-    public int mostRowsFor(long partialBytes) {
-        return Math.toIntExact(Math.max(1, partialBytes / 2 / fixedBytes));
-    }
-
-    public int mostBytesFor(long partialBytes) {
-        return Math.toIntExact(Math.max(1, partialBytes / 2 / copies));
+    public long total(long rows, long rowsBytes) {
+        return rows * fixedBytes + rowsBytes * copies;
     }
 
     private static long weigh(Expr held, Int2IntOpenHashMap copiesByColumn) {
         if (held instanceof Expr.TextLiteral literal) {
             return literal.value().getBytes(StandardCharsets.UTF_8).length;
         } else if (held.type() == ColumnType.VARCHAR && held instanceof Expr.Call call) {
-            return call.operands().stream()
+            LongSummaryStatistics operands = call.operands().stream()
                     .mapToLong(operand -> weigh(operand, copiesByColumn))
-                    .sum();
+                    .summaryStatistics();
+            boolean picksOne = call.operator() == Operator.CASE || call.operator() == Operator.COALESCE;
+            return picksOne ? operands.getMax() : operands.getSum();
         } else if (held.type() == ColumnType.VARCHAR && held instanceof Expr.Input input) {
             copiesByColumn.addTo(input.index(), 1);
         }
