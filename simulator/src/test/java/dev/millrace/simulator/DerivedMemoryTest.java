@@ -1,6 +1,5 @@
 package dev.millrace.simulator;
 
-import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.delivery.ResultLine;
@@ -13,6 +12,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** The results that other queries read keep to the node's memory on their way up. */
@@ -59,7 +59,8 @@ class DerivedMemoryTest {
                 0,
                 "CREATE QUERY below AS SELECT id FROM TUMBLE(s, accepted_at, INTERVAL '1' SECOND) GROUP BY window_end, id;"
                         + "CREATE QUERY light AS SELECT COUNT(*) AS n FROM below GROUP BY window_end;"
-                        + "CREATE QUERY heavy AS SELECT COUNT(*) AS n" + each(200, n -> ", MAX(id + " + n + ") AS c" + n)
+                        + "CREATE QUERY heavy AS SELECT COUNT(*) AS n"
+                        + each(200, n -> ", MAX(id + " + n + ") AS c" + n)
                         + " FROM below GROUP BY window_end");
         scene.subscribe(0, "light");
 

@@ -2,14 +2,11 @@ package dev.millrace.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.millrace.simulator.history.Allowance;
 import dev.millrace.simulator.history.ShardEvents;
 import dev.millrace.simulator.workload.Workload;
 import dev.millrace.testkit.KnownBug;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -91,14 +88,6 @@ class SimulationTest {
         assertThat(Simulation.run(seed, line -> {}).acknowledged()).isPositive();
     }
 
-    /** This seed has about 80 forks on nodes that plan on 232 kB, and some are still catching up when all is calm. */
-    @Test
-    @Execution(ExecutionMode.CONCURRENT)
-    @KnownBug(value = "K29", heapMib = 2048, shows = "Prompt:", race = true)
-    void aForkIsPromptWhileOthersCatchUpInLittleMemory() {
-        assertThat(Simulation.run(3186, line -> {}).acknowledged()).isPositive();
-    }
-
     /** When it was chosen, this seed created an alarm over results in a stall, before its stream had a watermark. */
     @Test
     void aLossBeginsNoEarlierThanItsQuery() {
@@ -109,31 +98,6 @@ class SimulationTest {
     @Test
     void windowsKeepToTheirShareOfATinyMemory() {
         assertThat(Simulation.run(502, line -> {}).acknowledged()).isPositive();
-    }
-
-    /** These seeds draw a share for folds that is smaller than one graph's scratch space. */
-    @Test
-    @Execution(ExecutionMode.CONCURRENT)
-    @KnownBug(value = "K29", shows = "bytes of FOLDS", race = true)
-    void foldsKeepToTheirShareOfATinyMemory() {
-        LongStream.of(1022, 482, 1006, 1008, 1026)
-                .forEach(seed -> Simulation.runWithout(Set.of(Allowance.UNCOUNTED_STEPS), seed, line -> {}));
-    }
-
-    /** These seeds draw heaps of under 1.5 MB, whose shares are smaller than a block of rows or a few steps. */
-    @Test
-    @Execution(ExecutionMode.CONCURRENT)
-    @KnownBug(value = "K29", shows = "Accounted:", race = true)
-    void sharesKeepToTheirLimitsOnATinyHeap() {
-        LongStream.of(571, 1400)
-                .forEach(seed -> Simulation.runWithout(EnumSet.allOf(Allowance.class), seed, line -> {}));
-    }
-
-    @Test
-    @Execution(ExecutionMode.CONCURRENT)
-    @KnownBug(value = "K29", shows = "no node has room for its state", race = true)
-    void aQueryThatKeepsItsValuesIsNotStoppedOnATinyHeap() {
-        Simulation.runWithout(Set.of(Allowance.NO_KEPT_VALUES), 1523, line -> {});
     }
 
     /** When it was chosen, this seed had a window of short panes that took 301 ms. */

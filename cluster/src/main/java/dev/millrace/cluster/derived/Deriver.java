@@ -1,7 +1,5 @@
 package dev.millrace.cluster.derived;
 
-import java.util.stream.Collectors;
-import java.util.HashMap;
 import dev.millrace.cluster.admission.Client;
 import dev.millrace.cluster.routing.Ingest;
 import dev.millrace.cluster.runtime.MemoryAccount;
@@ -10,7 +8,6 @@ import dev.millrace.cluster.view.DerivedStream;
 import dev.millrace.cluster.view.Marks;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.StreamInfo;
-import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.derived.Alignment;
 import dev.millrace.engine.derived.DerivedRows;
 import dev.millrace.engine.derived.InputWindow;
@@ -26,6 +23,7 @@ import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +32,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Writes one derived stream from the place that the view has, one piece at a time. At trouble that may pass it closes, and a new one begins. Any other ends the stream. */
@@ -236,13 +235,15 @@ final class Deriver {
         weights.keySet().retainAll(readers.stream().map(QueryInfo::id).collect(Collectors.toSet()));
         RowWeight most = RowWeight.NONE;
         for (QueryInfo reader : readers) {
-            most = most.max(weights.computeIfAbsent(reader.id(), id -> RowWeight.of(reader.registration().plan())));
+            most = most.max(weights.computeIfAbsent(
+                    reader.id(), id -> RowWeight.of(reader.registration().plan())));
         }
         rows.limitWeight(most, partialBytes());
     }
 
     private DerivedRows.Piece cut(List<InputWindow> ready, long through, long mostBytes) {
-        return rows.cut(ready, through, (int) Math.min(mostBytes, partialBytes()), (int) (partialBytes() / LIGHT_ROW_BYTES));
+        return rows.cut(
+                ready, through, (int) Math.min(mostBytes, partialBytes()), (int) (partialBytes() / LIGHT_ROW_BYTES));
     }
 
     /** Half of what a reader that cannot be split is sure of. */

@@ -1,13 +1,13 @@
 package dev.millrace.engine.derived;
 
-import dev.millrace.sql.plan.Operator;
-import java.util.LongSummaryStatistics;
 import dev.millrace.engine.sharing.FoldShape;
 import dev.millrace.records.ColumnType;
 import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.Operator;
 import dev.millrace.sql.plan.QueryPlan;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.nio.charset.StandardCharsets;
+import java.util.LongSummaryStatistics;
 
 /**
  * The most that a reader's partial takes for one row. A piece is folded whole, so one that weighed too much would stop that reader.
