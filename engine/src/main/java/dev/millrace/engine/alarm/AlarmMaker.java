@@ -79,7 +79,7 @@ public final class AlarmMaker {
             AlarmRule.OnCondition rule = counts.conditions();
             return rule.measured() == null
                     ? new CountAlarm(rule, readingsFor(plan), judge, doubtsOf(query, plan, false))
-                    : new MeasuredCountAlarm(rule, query.completeFrom(), readingsFor(plan), judge, log.marksOf(query));
+                    : new MeasuredCountAlarm(rule, readingsFor(plan), judge, doubtsOf(query, plan, false));
         } else if (plan.source() instanceof QueryPlan.Windowed) {
             return new WindowAlarm(plan, query, readingsFor(plan), judge, filter, log);
         }

@@ -11,9 +11,8 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 
-/** Conditions on how many keys another alarm has raised. It is given each millisecond's changes of the counts, and a count stands until its next one. */
-final class CountAlarm extends ConditionAlarm {
-    private static final long JUDGED_KEY_WORK = 150;
+/** Counts that change in order, at the ends of the other alarm's results. */
+final class CountAlarm extends RaisedCounts {
     private static final int BYTES_BESIDE_A_TALLY = 150;
 
     private static final class Tally {
@@ -28,27 +27,14 @@ final class CountAlarm extends ConditionAlarm {
         }
     }
 
-    private final Readings buffer;
-    private final Doubts doubts;
-    private final int width;
-    /** Nobody is given its results that end before this, so it only counts until then. */
-    private final long firstEnd;
 
     private final Map<Key, Tally> tallies = new LinkedHashMap<>();
     /** In the order of the next result's rows. */
     private final Set<Key> toJudge = new TreeSet<>();
-    /** When to judge every key: at the start, and under a new rule. To do so again changes nothing. */
-    private long reviewAt;
 
-    private long resumedAt;
-    private long tallyBytes;
 
     CountAlarm(AlarmRule.OnCondition rule, Readings buffer, Judge judge, Doubts doubts) {
-        super(rule, new Changes(buffer.keys, false), judge);
-        this.buffer = buffer;
-        this.doubts = doubts;
-        width = buffer.types().size() - rule.keyCount();
-        firstEnd = reviewAt = doubts.startsFrom() + 1;
+        super(rule, buffer.types().size() - rule.keyCount(), buffer, judge, doubts);
         if (rule.keyCount() == 0) {
             tallyOf(new Key(new byte[0]));
         }
@@ -60,32 +46,15 @@ final class CountAlarm extends ConditionAlarm {
     }
 
     @Override
-    long dueAt(KeyState state) {
-        return state.since + holdMs(state);
-    }
-
-    @Override
-    boolean begin(Readings readings) {
-        return false;
-    }
-
-    @Override
-    boolean wantsQuietKeys(Readings readings) {
-        return true;
-    }
-
-    @Override
-    void take(Readings readings, int row, boolean raises) {
+    void takeChange(Readings readings, int row, long[] change) {
         Key key = readings.key(row);
         Tally tally = tallyOf(key);
         for (int count = 0; count < width; count++) {
-            tally.counts[count] += readings.batch.column(rule.keyCount() + count).longs[row];
+            tally.counts[count] += change[count];
         }
         tally.hasGap = doubts.marks().overlap(readings.end() - 1, readings.end());
         tally.isClearedByHand = false;
         toJudge.add(key);
-        // The block was judged as if its changes were counts, so its faults are none.
-        judge.takeFaults();
     }
 
     @Override
@@ -109,16 +78,13 @@ final class CountAlarm extends ConditionAlarm {
     }
 
     private void judgeCounts(Key key, long end) {
-        judge.effort.spend(JUDGED_KEY_WORK);
         Tally tally = tallyOf(key);
         if (!tally.isClearedByHand) {
-            buffer.showCounts(key, tally.counts, end);
             KeyState state = keep(key);
-            boolean raises = judge.meets(rule.raise(), buffer, 0);
             state.holdHasGap = tally.hasGap
                     || doubts.marks()
                             .overlap(state.onHold && doubts.followsEighth(end) ? state.since - 1 : end - 1, end);
-            step(state, state.isRaised() ? !raises && judge.meets(rule.clear(), buffer, 0) : raises, buffer, 0);
+            step(state, wouldChange(key, state.isRaised(), tally.counts, end), buffer, 0);
         }
         forgetIfZero(key);
     }
@@ -164,18 +130,8 @@ final class CountAlarm extends ConditionAlarm {
     }
 
     @Override
-    public void judgeHoldsAgain(Readings block) {
-        reviewAt = Math.max(firstEnd, resumedAt + 1);
-    }
-
-    @Override
     public int keyCount() {
         return Math.max(super.keyCount(), tallies.size());
-    }
-
-    @Override
-    public long retainedBytes() {
-        return super.retainedBytes() + tallyBytes;
     }
 
     @Override

@@ -24,11 +24,10 @@ import java.util.TreeSet;
  * Conditions on how many keys an alarm on records in measured time has raised. That alarm's changes come as their records arrive, and are judged
  * at once, each at its own {@code at}. What was given is final, so if later changes show that it should have been otherwise, that is told.
  */
-final class MeasuredCountAlarm extends ConditionAlarm {
+final class MeasuredCountAlarm extends RaisedCounts {
     /** How far behind the watermark a course is kept, since a hold that was shortened or backdated ends behind it. A stamp may also be this far ahead of the data and be believed. */
     private static final long SPARE_MS = 60_000;
 
-    private static final long JUDGED_STEP_WORK = 150;
     private static final int BYTES_BESIDE_A_TALLY = 250;
 
     private record Given(Tally tally, Turn turn, boolean hasGap) {}
@@ -51,10 +50,7 @@ final class MeasuredCountAlarm extends ConditionAlarm {
 
         @Override
         public boolean isAwaited(boolean raised, long[] counts) {
-            judge.effort.spend(JUDGED_STEP_WORK);
-            buffer.showCounts(key, counts, 0);
-            boolean raises = judge.meets(rule.raise(), buffer, 0);
-            return raised ? !raises && judge.meets(rule.clear(), buffer, 0) : raises;
+            return wouldChange(key, raised, counts, 0);
         }
 
         @Override
@@ -71,13 +67,8 @@ final class MeasuredCountAlarm extends ConditionAlarm {
         }
     }
 
-    private final Readings buffer;
-    private final Stretches marks;
     private final Watermark watermark;
     private final int timeColumn;
-    private final int width;
-    /** Through this result, it only counts. */
-    private final long firstEnd;
 
     private final Map<Key, Tally> tallies = new TreeMap<>();
     private final NavigableSet<Tally> onHold =
@@ -91,25 +82,17 @@ final class MeasuredCountAlarm extends ConditionAlarm {
 
     private final List<Given> given = new ArrayList<>();
 
-    /** When to judge every key: at the start, and under a new rule. */
-    private long reviewAt;
     /** Where the watermark has come. */
     private long reached;
     /** The latest change of any key that it no longer knows. */
     private long forgottenThrough = Long.MIN_VALUE;
 
-    private long resumedAt;
-    private long tallyBytes;
 
-    MeasuredCountAlarm(AlarmRule.OnCondition rule, long completeFrom, Readings buffer, Judge judge, Stretches marks) {
-        super(rule, new Changes(buffer.keys, false), judge);
-        this.buffer = buffer;
-        this.marks = marks;
+    MeasuredCountAlarm(AlarmRule.OnCondition rule, Readings buffer, Judge judge, Doubts doubts) {
+        super(rule, Objects.requireNonNull(rule.measured()).column() - rule.keyCount(), buffer, judge, doubts);
         AlarmRule.Measured measured = Objects.requireNonNull(rule.measured());
         watermark = measured.watermark();
         timeColumn = measured.column();
-        width = timeColumn - rule.keyCount();
-        firstEnd = reviewAt = completeFrom + 1;
     }
 
     @Override
@@ -118,30 +101,11 @@ final class MeasuredCountAlarm extends ConditionAlarm {
     }
 
     @Override
-    long dueAt(KeyState state) {
-        return state.since + holdMs(state);
-    }
-
-    @Override
-    boolean begin(Readings readings) {
-        return false;
-    }
-
-    @Override
-    boolean wantsQuietKeys(Readings readings) {
-        return true;
-    }
-
-    @Override
-    void take(Readings readings, int row, boolean raises) {
-        // The block was judged as if its changes were counts, so its faults are none.
-        judge.takeFaults();
+    void takeChange(Readings readings, int row, long[] change) {
         if (readings.batch.column(timeColumn + 1).longs[row] != 0) {
             reached = Math.max(reached, timeOf(readings, row));
             return;
         }
-        long[] change = new long[width];
-        Arrays.setAll(change, count -> readings.batch.column(rule.keyCount() + count).longs[row]);
         ColumnVector times = readings.batch.column(timeColumn);
         boolean isBelieved = !times.isNull(row) && timeOf(readings, row) <= readings.end() + watermark.delayMs();
         long time = isBelieved ? timeOf(readings, row) : readings.end();
@@ -173,7 +137,7 @@ final class MeasuredCountAlarm extends ConditionAlarm {
 
     private void open(Tally tally, NavigableMap<Long, long[]> changes, long end) {
         changes.values().forEach(tally.course::open);
-        tally.hasGap = marks.overlap(end - 1, end);
+        tally.hasGap = doubts.marks().overlap(end - 1, end);
         checkIn(tally);
     }
 
@@ -195,7 +159,7 @@ final class MeasuredCountAlarm extends ConditionAlarm {
             boolean mayBeForgotten = !tallies.containsKey(changes.getKey()) && first < forgottenThrough;
             Tally tally = checkOut(changes.getKey());
             boolean isTooOld = mayBeForgotten || first < tally.course.keptFrom();
-            tally.hasGap = marks.overlap(end - 1, end);
+            tally.hasGap = doubts.marks().overlap(end - 1, end);
             tally.isClearedByHand = false;
             // These changes were on time, so the stream has not believed the stamps that are so far ahead of them.
             pullBack(tally, changes.getValue().lastKey() + watermark.delayMs() + SPARE_MS, first, end);
@@ -260,7 +224,7 @@ final class MeasuredCountAlarm extends ConditionAlarm {
     private void give(Tally tally, Turn turn, boolean isInDoubt, long end) {
         long heldMs = turn.since() < turn.at() ? turn.at() - turn.since() + watermark.delayMs() : 0;
         given.add(new Given(
-                tally, turn, isInDoubt || tally.hasGap || marks.overlap(Math.max(firstEnd, end - heldMs) - 1, end)));
+                tally, turn, isInDoubt || tally.hasGap || doubts.marks().overlap(Math.max(firstEnd, end - heldMs) - 1, end)));
         tally.isRaised = turn.raises();
     }
 
@@ -331,25 +295,10 @@ final class MeasuredCountAlarm extends ConditionAlarm {
         return knowsPresent() ? Math.max(resumedAt + 1, reviewAt) : NEVER;
     }
 
-    @Override
-    public void resumeAt(long time) {
-        resumedAt = time;
-    }
-
-    @Override
-    public void judgeHoldsAgain(Readings block) {
-        reviewAt = Math.max(firstEnd, resumedAt + 1);
-    }
-
     /** Only what has keys is saved. */
     @Override
     public int keyCount() {
         return Math.max(1, tallies.size());
-    }
-
-    @Override
-    public long retainedBytes() {
-        return super.retainedBytes() + tallyBytes;
     }
 
     @Override
