@@ -8,7 +8,7 @@ New tests are left out, and so are files that only gained tests.
 | Test | Change | Verdict |
 |---|---|---|
 | `SinksTest`, two tests of Alertmanager | The cluster settles for 5 s before the sink is created. After a restart, exactly two more resolves are expected | Follows the documented refreshes, and is still exact. The wait is a little **looser**: these two no longer cover a sink that changes nodes as a cluster forms |
-| `Likeness`, for restores | A query that the source stopped after the archive's end is compared only up to its last window there | **Looser**, for a sound reason. Nothing checks the restored cluster's later windows of that query, and any such stop counts, so it could hide a wrong window there |
+| `Likeness`, for restores | A query that the source stopped after the archive's end is compared only up to its last window there | **Looser**, for a sound reason. Nothing checks the restored cluster's later windows of that query, and any such stop counts, so it could hide a wrong window there. It has [since been tightened](bugs/t3-marked-tests-never-ran.md) |
 | `TestbedTest` | Marks need 350 ms of late answers in all, or one delay that long, in place of one answer of 50 ms. After a long delay it looks for samples in the storm, not the calm | Stricter in the threshold, and **looser** in two ways. A slow result now excuses marks even if every probe was prompt, so a needless hold could excuse its own marks. The calm's samples may go unchecked |
 | `SimulationTest`'s six marks, and those of `ColdStartTest`, `CrowdTest` and `SmallerHeapTest` | They are races, so a pass no longer fails the check | **Looser** than the old check by hand, which CI never ran. They can hide that a test has stopped showing its bug. W79's word, "clock", would also match other failures |
 | `SilentNodeTest` | Windows wait for an idle node. The unmarked pause is 280 ms, not 360. A notice may begin 80 ms into the stall. Three tests were deleted or merged. W63's mark is gone | Follows the documented rule for silent nodes. Stricter on marks, which must now be on every window from the pause's start. **Looser** on delay, on marks for pauses of 280 to 360 ms, and on a notice's first 80 ms. It no longer tests level 7's rule |

@@ -14,3 +14,18 @@ The client and `tail` are cut off twice, and `tail` is restarted from its cursor
 | A warning for a key of an alarm that has already parted from the ideal run with one | It is compared again once both have the same change |
 | A warning from a dropped query for a row that came after its `DROP` | It never saw the row |
 | The same `at` from an alarm on records by arrival, after a stall | The record does arrive later. `SimulationTest` checks those alarms exactly |
+
+## On release 0.4.0
+
+Built against 71131938, the test fails 26 of its 36 seeds. These are the first faults of some:
+
+| Seeds | Fault |
+|---|---|
+| 0 and 12, which have no trouble | An alarm on `RAISED` goes by arrival, so its changes depend on how rows are cut into requests ([A2](bugs/a2-alarms-miss-outages.md)). Most seeds on measured time show this too |
+| 2, 4, 13, 16, 25, 26, 28 | After a late start or a reused name, a step is NULL with no mark, for every consumer ([A3](bugs/a3-marks-stop-at-operators.md)) |
+| 7 | A late row leaves a window out, and `SELECT` and `run` do not cover it |
+| 19 | A late row makes a later result short, past its notice |
+
+## On 0.5.0
+
+It found [A20](bugs/a20-raised-count-is-wrong-after-its-notice.md) and [A21](bugs/a21-notes-of-run-reach-too-little.md).

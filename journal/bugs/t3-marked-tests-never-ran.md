@@ -16,8 +16,10 @@ Five of the six tests that only replay a seed no longer showed their bugs, since
 | `TestbedTest` | Marks need 350 ms of late answers in all, or one acknowledgment that slow. One answer of 50 ms had excused any number |
 | `SimulatedStormTest`, and `simulator/storm` | The cluster no longer stands idle before its stream is created |
 | `SpilledResultsTest` | [Its whole run](t1-real-limits-on-fake-clocks.md) |
+| `Stacked` | A session's mark needs a cause near the session, and one that draws on a marked window must have it |
+| `Likeness` | A restored query's windows past a later stop of its source must equal the serial run. Its name's other windows are compared as before |
 | P23 | It has lost [W63's exception](w63-idle-nodes-stall-marked-late.md) |
 
-**Not yet put back.** No test has producers join their first home where none has room. `Stacked` allows any mark on a session in runs with faults. Healthy drills skip `delayed` notices. `TestbedTest` does not tie each mark to the seconds before it.
+**Not yet put back.** No test has producers join their first home where none has room. Healthy drills skip `delayed` notices. `TestbedTest` does not tie each mark to the seconds before it.
 
 **Cost.** The check takes some minutes longer.

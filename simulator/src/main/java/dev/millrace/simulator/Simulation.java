@@ -1,5 +1,6 @@
 package dev.millrace.simulator;
 
+import dev.millrace.simulator.check.Reference;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.status.ClusterStatus;
 import dev.millrace.simulator.check.Accounted;
@@ -99,13 +100,15 @@ public final class Simulation {
 
     /**
      * The same run with one more client, whose calls block. It is given the fleet and the length of the faults, and passes that time itself.
-     * Gives the fleet once every check has passed.
+     * Gives the fleet and the serial run once every check has passed.
      */
-    public static Fleet runBeside(ObjLongConsumer<Fleet> client, long seed, Consumer<String> trace) {
+    public static Checked runBeside(ObjLongConsumer<Fleet> client, long seed, Consumer<String> trace) {
         Simulation simulation = new Simulation(seed, Set.of(), false, trace);
         simulation.run(durationMs -> client.accept(simulation.fleet, durationMs));
-        return simulation.fleet;
+        return new Checked(simulation.fleet, new Reference(simulation.history));
     }
+
+    public record Checked(Fleet fleet, Reference serial) {}
 
     /** A run with no fault and ample memory, whose clients wait until the cluster is ready. */
     public static Summary runHealthy(long seed, Consumer<String> trace) {

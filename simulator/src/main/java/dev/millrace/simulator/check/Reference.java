@@ -1,5 +1,6 @@
 package dev.millrace.simulator.check;
 
+import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.records.Ack;
 import dev.millrace.records.ResultValues;
 import dev.millrace.records.wire.ByteReader;
@@ -43,7 +44,7 @@ public final class Reference {
     private final Map<String, Map<Long, Long>> losses = new HashMap<>();
 
     /** Where two sources differ, the first is kept, and {@link Saved} finds the other. */
-    Reference(History history) {
+    public Reference(History history) {
         this.history = history;
         for (Request request : history.requests) {
             if (request.isAcknowledged()) {
@@ -82,6 +83,15 @@ public final class Reference {
                 unused -> history.livesOf(name).stream()
                         .flatMap(life -> run(life).stream())
                         .toList());
+    }
+
+    /** Whether these are exactly the name's windows with rows that end after one time and by another. */
+    public boolean gives(String name, long after, long through, List<ResultLine.Window> windows) {
+        return results(name).stream()
+                .filter(result -> result.end() > after && result.end() <= through && result.rowCount() > 0)
+                .map(result -> Map.entry(result.end(), result.values()))
+                .toList()
+                .equals(windows.stream().map(window -> Map.entry(window.end(), valuesOf(window.rows()))).toList());
     }
 
     /** The {@code from} of each {@code lost} line that a doubt calls for, by its {@code to}. */

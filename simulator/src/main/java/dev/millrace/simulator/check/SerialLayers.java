@@ -144,7 +144,7 @@ final class SerialLayers {
         Map<Long, Long> lastEnds = new HashMap<>();
         input.forEach((end, rows) -> rows.forEach(row -> {
             Long last = lastEnds.put(row.k, end);
-            if (last == null ? layer.kind() == Layer.Kind.INCREASE : last <= wholeAfter) {
+            if (last == null || last <= wholeAfter) {
                 earlySteps.add(end);
             }
         }));

@@ -1,5 +1,9 @@
 package dev.millrace.simulator.backup;
 
+import dev.millrace.cluster.view.Change;
+import dev.millrace.simulator.check.Reference;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.delivery.ResultLine;
@@ -22,7 +26,11 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** Holds a restored cluster to the one that was backed up, which has gone on running. */
-record Likeness(Site source, Site restored, ClusterView archived) {
+record Likeness(Site source, Site restored, ClusterView archived, @Nullable Reference serial) {
+    Likeness(Site source, Site restored, ClusterView archived) {
+        this(source, restored, archived, null);
+    }
+
     /** A window that was open at the archive's end is marked on the restored cluster alone. */
     private record Result(long queryId, long start, long end, boolean gap, Bytes rows) {}
 
@@ -85,28 +93,34 @@ record Likeness(Site source, Site restored, ClusterView archived) {
                                 .schema()
                                 .isDerived());
         long after = source.ask(node -> node.keptResults(name)).firstCursor();
-        long last =
-                beforeLaterStop(name, after, seesMarks || through <= archived.time() ? closedThrough(name) : through);
+        long last = seesMarks || through <= archived.time() ? closedThrough(name) : through;
         List<Result> expected = resultsOf(source, name, after, last);
-        assertThat(resultsOf(restored, name, after, last))
-                .as("the results of %s", name)
-                .isEqualTo(expected);
+        List<Result> actual = resultsOf(restored, name, after, last);
+        for (ResultLine line : source.read(name.written(), after, last)) {
+            if (line instanceof ResultLine.Stopped stopped
+                    && archived.catalog().query(stopped.query().id()) != null
+                    && archived.catalog().stop(stopped.query().id()) == null
+                    && source.view().catalog().stop(stopped.query().id()) != null) {
+                takeGivenUp(stopped.query(), last, actual);
+            }
+        }
+        assertThat(actual).as("the results of %s", name).isEqualTo(expected);
         return expected.size();
     }
 
-    /** The source may have given up a query that was behind, after the archive's end. The restored cluster then rightly goes further. */
-    private long beforeLaterStop(Name name, long after, long through) {
-        long givenThrough = after;
-        for (ResultLine line : source.read(name.written(), after, through)) {
-            if (line instanceof ResultLine.Window window) {
-                givenThrough = window.end();
-            } else if (line instanceof ResultLine.Stopped stopped
-                    && archived.catalog().query(stopped.query().id()) != null
-                    && archived.catalog().stop(stopped.query().id()) == null) {
-                return Math.min(through, givenThrough);
-            }
+    /** The source gave the query up after the archive's end. The restored cluster rightly goes further, and those windows are held to the serial run. */
+    private void takeGivenUp(QueryInfo life, long through, List<Result> actual) {
+        long after = Objects.requireNonNull(source.view().catalog().stop(life.id())).stop().at() - 1;
+        List<Result> further = actual.stream().filter(result -> result.queryId == life.id() && result.end > after).toList();
+        if (serial != null && !further.isEmpty()) {
+            List<ResultLine.Window> windows = further.stream().map(result -> new ResultLine.Window(life, result.end, 0, result.rows)).toList();
+            Change.QueryStopped own = restored.view().catalog().stop(life.id());
+            long last = Math.min(through, own == null ? Objects.requireNonNull(archived.catalog().query(life.id())).endsAt() : own.stop().at() - 1);
+            assertThat(serial.gives(life.name().written(), after, last, windows))
+                    .as("%s equals the serial run after %d", life.name(), after)
+                    .isTrue();
+            actual.removeAll(further);
         }
-        return through;
     }
 
     /** A watermark, or a reader of results, may be well behind the log. */

@@ -32,25 +32,27 @@ class StandbySimulationTest {
     @ParameterizedTest
     @MethodSource("seeds")
     void whatIsRestoredIsWhatTheClusterHad(long seed) {
-        Fleet fleet = Simulation.runBeside(this::follow, seed, line -> {});
+        Simulation.Checked run = Simulation.runBeside(this::follow, seed, line -> {});
+        Fleet fleet = run.fleet();
         Site source = Site.of(fleet);
         if (!unlessDiverged(() -> source.backUp(store))) {
             source.backUp(store);
         }
         long calmThrough = fleet.world().wallMs() + 10_000;
         fleet.world().runFor(fleet.dice().between(0, 5000));
-        restore(fleet, store, "calm").check(calmThrough);
+        restore(run, store, "calm").check(calmThrough);
         if (!amongFaults.isEmpty()) {
-            restore(fleet, fleet.dice().oneOf(amongFaults), "stormy").check(0);
+            restore(run, fleet.dice().oneOf(amongFaults), "stormy").check(0);
         }
     }
 
-    private static Likeness restore(Fleet fleet, MemoryStore archive, String prefix) {
+    private static Likeness restore(Simulation.Checked run, MemoryStore archive, String prefix) {
+        Fleet fleet = run.fleet();
         assertThat(new Restorer(archive).check()).isEqualTo(Lacks.NONE);
         Shape old = fleet.shape();
         Shape shape = new Shape(fleet.dice().between(1, 6), 0, 2, 256 << 20, 256 << 20, old.shardBudget());
         Site restored = Site.ofEmptyNodes(fleet.world(), prefix, shape).restore(archive);
-        return new Likeness(Site.of(fleet), restored, new Restorer(archive).view());
+        return new Likeness(Site.of(fleet), restored, new Restorer(archive).view(), run.serial());
     }
 
     private void follow(Fleet fleet, long durationMs) {
