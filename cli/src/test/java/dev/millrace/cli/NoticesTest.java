@@ -142,6 +142,14 @@ class NoticesTest {
         assertThat(succeed("sql", url, "SELECT * FROM seen")).contains("1 row came late");
     }
 
+    @Test
+    void aSelectOfWhatADroppedAlarmHasRaisedSaysWhyItIsEmpty() {
+        client.sql("CREATE ALARM gone ON s RAISE WHEN k > 0");
+        client.sql("DROP ALARM gone");
+
+        assertThat(succeed("sql", url, "SELECT * FROM RAISED(gone)")).contains("gone was dropped at");
+    }
+
     private static void sendEach(String stream, long... stamps) {
         for (long stamp : stamps) {
             try (Producer producer = client.producer(stream)) {

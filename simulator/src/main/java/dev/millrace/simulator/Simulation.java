@@ -1,10 +1,10 @@
 package dev.millrace.simulator;
 
-import dev.millrace.simulator.check.Reference;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.status.ClusterStatus;
 import dev.millrace.simulator.check.Accounted;
 import dev.millrace.simulator.check.Promise;
+import dev.millrace.simulator.check.Reference;
 import dev.millrace.simulator.check.Repeatable;
 import dev.millrace.simulator.check.SameOnReplicas;
 import dev.millrace.simulator.check.Violation;

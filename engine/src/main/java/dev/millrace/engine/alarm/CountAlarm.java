@@ -27,11 +27,9 @@ final class CountAlarm extends RaisedCounts {
         }
     }
 
-
     private final Map<Key, Tally> tallies = new LinkedHashMap<>();
     /** In the order of the next result's rows. */
     private final Set<Key> toJudge = new TreeSet<>();
-
 
     CountAlarm(AlarmRule.OnCondition rule, Readings buffer, Judge judge, Doubts doubts) {
         super(rule, buffer.types().size() - rule.keyCount(), buffer, judge, doubts);

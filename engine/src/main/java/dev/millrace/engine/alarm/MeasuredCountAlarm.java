@@ -2,7 +2,6 @@ package dev.millrace.engine.alarm;
 
 import dev.millrace.engine.alarm.CountCourse.Revision;
 import dev.millrace.engine.alarm.CountCourse.Turn;
-import dev.millrace.engine.time.Stretches;
 import dev.millrace.records.ColumnVector;
 import dev.millrace.records.Watermark;
 import dev.millrace.records.wire.ByteReader;
@@ -10,7 +9,6 @@ import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.AlarmRule;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -86,7 +84,6 @@ final class MeasuredCountAlarm extends RaisedCounts {
     private long reached;
     /** The latest change of any key that it no longer knows. */
     private long forgottenThrough = Long.MIN_VALUE;
-
 
     MeasuredCountAlarm(AlarmRule.OnCondition rule, Readings buffer, Judge judge, Doubts doubts) {
         super(rule, Objects.requireNonNull(rule.measured()).column() - rule.keyCount(), buffer, judge, doubts);
@@ -224,7 +221,9 @@ final class MeasuredCountAlarm extends RaisedCounts {
     private void give(Tally tally, Turn turn, boolean isInDoubt, long end) {
         long heldMs = turn.since() < turn.at() ? turn.at() - turn.since() + watermark.delayMs() : 0;
         given.add(new Given(
-                tally, turn, isInDoubt || tally.hasGap || doubts.marks().overlap(Math.max(firstEnd, end - heldMs) - 1, end)));
+                tally,
+                turn,
+                isInDoubt || tally.hasGap || doubts.marks().overlap(Math.max(firstEnd, end - heldMs) - 1, end)));
         tally.isRaised = turn.raises();
     }
 

@@ -292,6 +292,11 @@ final class MeasuredStream {
         return queries.isEmpty();
     }
 
+    /** Whether all its queries do. */
+    boolean endsBefore(long time) {
+        return ending.size() == queries.size() && ending.stream().allMatch(query -> query.endsAt < time);
+    }
+
     /** It may wait for {@link #mergeTaken}. */
     void take(long epochEnd, PartialEntry entry) {
         mergedEpochEnd = epochEnd;

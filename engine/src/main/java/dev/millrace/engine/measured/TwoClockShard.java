@@ -43,8 +43,11 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
@@ -67,12 +70,16 @@ public final class TwoClockShard implements WindowShard {
     /** Something to do to an alarm, between the results that close by this edge and the rest. */
     private record Order(long queryId, long edge, Consumer<Shard> action) {}
 
+    /** A run of queries on one stream with no time between them, by the start of its first. */
+    private record Run(int streamId, long startsAt) {}
+
     private final Lane lane;
     private final Room room = new Room(this::makeRoom);
     private final ShardScope scope;
     private final Shard onArrival;
     private final RuleChange rules = new RuleChange();
-    private final Map<Integer, MeasuredStream> streams = new TreeMap<>();
+    private final NavigableMap<Run, MeasuredStream> streams =
+            new TreeMap<>(Comparator.comparingInt(Run::streamId).thenComparingLong(Run::startsAt));
     private final Long2ObjectMap<MeasuredStream> streamsByQuery = new Long2ObjectOpenHashMap<>(0);
     private final Map<Integer, Holds> holdsByStream = new TreeMap<>();
 
@@ -117,8 +124,13 @@ public final class TwoClockShard implements WindowShard {
             onArrival.add(query, plan, query.startsAt());
             return;
         }
-        MeasuredStream stream = streams.computeIfAbsent(
-                query.streamId(), id -> new MeasuredStream(id, rule, rules, holdsOf(id), scope));
+        MeasuredStream stream = lastRunOf(query.streamId());
+        // A replica that is not behind has forgotten such a run, with its marks and its watermark.
+        if (stream == null
+                || (stream.endsBefore(query.startsAt()) && rules.appliesToRecord(Edition.EIGHTH, query.startsAt()))) {
+            stream = new MeasuredStream(query.streamId(), rule, rules, holdsOf(query.streamId()), scope);
+            streams.put(new Run(query.streamId(), query.startsAt()), stream);
+        }
         stream.add(query, plan);
         streamsByQuery.put(query.id(), stream);
     }
@@ -202,10 +214,7 @@ public final class TwoClockShard implements WindowShard {
         carryOutOrdersThrough(lane.epochStart(accepted.from()));
         onArrival.markLoss(streamId, accepted);
         advanceMeasured(lane.epochStart(accepted.from()));
-        MeasuredStream stream = streams.get(streamId);
-        if (stream != null) {
-            stream.markLoss(accepted);
-        }
+        runsOf(streamId).forEach(stream -> stream.markLoss(accepted));
     }
 
     @Override
@@ -213,10 +222,7 @@ public final class TwoClockShard implements WindowShard {
         if (!lane.hasWindows()) {
             onArrival.moveWatermark(streamId, time, watermark);
         }
-        MeasuredStream stream = streams.get(streamId);
-        if (stream != null) {
-            stream.moveWatermark(time, watermark);
-        }
+        runsOf(streamId).forEach(stream -> stream.moveWatermark(time, watermark));
     }
 
     @Override
@@ -233,16 +239,12 @@ public final class TwoClockShard implements WindowShard {
 
     @Override
     public void markOpenWindows(int streamId, long time, long startsBefore) {
-        MeasuredStream stream = streams.get(streamId);
-        if (stream != null) {
-            stream.marks.markOpenWindows(time, startsBefore);
-        }
+        runsOf(streamId).forEach(stream -> stream.marks.markOpenWindows(time, startsBefore));
     }
 
     @Override
     public void markOpenWindowsLost(int streamId, long time, long startsBefore) {
-        Optional.ofNullable(streams.get(streamId))
-                .ifPresent(stream -> stream.marks.markOpenWindowsLost(time, startsBefore));
+        runsOf(streamId).forEach(stream -> stream.marks.markOpenWindowsLost(time, startsBefore));
     }
 
     @Override
@@ -402,10 +404,13 @@ public final class TwoClockShard implements WindowShard {
     @Override
     public Bytes checkpoint() {
         endedStops.clear();
+        // A stream's later runs have yet to begin.
+        Map<Integer, MeasuredStream> begun = new TreeMap<>();
+        streams.forEach((run, stream) -> begun.putIfAbsent(run.streamId, stream));
         Saved saved = new Saved(
-                streams.values().stream().map(MeasuredStream::save).toList(),
+                begun.values().stream().map(MeasuredStream::save).toList(),
                 onArrival.delays(),
-                streams.values().stream().map(stream -> stream.marks.lastLoss()).toList(),
+                begun.values().stream().map(stream -> stream.marks.lastLoss()).toList(),
                 twins.save());
         long expectedBytes = (long) (savedShare * retainedBytes());
         ByteWriter out = new ByteWriter((int) Math.min(expectedBytes + expectedBytes / 8, Integer.MAX_VALUE / 2));
@@ -421,10 +426,10 @@ public final class TwoClockShard implements WindowShard {
         Saved all = Codec.of(Saved.class).decode(in.getBytes());
         all.delays.forEach(delay -> onArrival.markDelay(delay.streamId(), delay.span()));
         for (MeasuredStream.Saved saved : all.streams) {
-            Optional.ofNullable(streams.get(saved.streamId())).ifPresent(stream -> stream.restore(saved));
+            Optional.ofNullable(lastRunOf(saved.streamId())).ifPresent(stream -> stream.restore(saved));
         }
         for (LossMarks.LastLoss loss : all.losses) {
-            Optional.ofNullable(streams.get(loss.streamId())).ifPresent(stream -> stream.marks.note(loss));
+            Optional.ofNullable(lastRunOf(loss.streamId())).ifPresent(stream -> stream.marks.note(loss));
         }
         if (scope.keys().isFirst()) {
             twins.restore(all.twins);
@@ -461,6 +466,15 @@ public final class TwoClockShard implements WindowShard {
     private List<FoldReader> readersWith(long queryId) {
         MeasuredStream stream = streamsByQuery.get(queryId);
         return stream == null ? onArrival.readersWith(queryId) : stream.readersWith(queryId);
+    }
+
+    private Collection<MeasuredStream> runsOf(int streamId) {
+        return streams.subMap(new Run(streamId, Long.MIN_VALUE), new Run(streamId, Long.MAX_VALUE))
+                .values();
+    }
+
+    private @Nullable MeasuredStream lastRunOf(int streamId) {
+        return runsOf(streamId).stream().reduce((earlier, later) -> later).orElse(null);
     }
 
     private Holds holdsOf(int streamId) {

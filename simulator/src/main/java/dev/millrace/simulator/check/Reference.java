@@ -91,7 +91,9 @@ public final class Reference {
                 .filter(result -> result.end() > after && result.end() <= through && result.rowCount() > 0)
                 .map(result -> Map.entry(result.end(), result.values()))
                 .toList()
-                .equals(windows.stream().map(window -> Map.entry(window.end(), valuesOf(window.rows()))).toList());
+                .equals(windows.stream()
+                        .map(window -> Map.entry(window.end(), valuesOf(window.rows())))
+                        .toList());
     }
 
     /** The {@code from} of each {@code lost} line that a doubt calls for, by its {@code to}. */

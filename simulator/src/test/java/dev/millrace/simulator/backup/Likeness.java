@@ -1,14 +1,11 @@
 package dev.millrace.simulator.backup;
 
-import dev.millrace.cluster.view.Change;
-import dev.millrace.simulator.check.Reference;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.log.LogPage;
 import dev.millrace.cluster.tables.TableVersion;
+import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.StreamInfo;
@@ -17,16 +14,23 @@ import dev.millrace.records.Name;
 import dev.millrace.records.ResultValues;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
+import dev.millrace.simulator.check.Reference;
 import dev.millrace.simulator.history.StreamSpec;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Holds a restored cluster to the one that was backed up, which has gone on running. */
-record Likeness(Site source, Site restored, ClusterView archived, @Nullable Reference serial) {
+record Likeness(
+        Site source,
+        Site restored,
+        ClusterView archived,
+        @Nullable Reference serial) {
     Likeness(Site source, Site restored, ClusterView archived) {
         this(source, restored, archived, null);
     }
@@ -110,12 +114,24 @@ record Likeness(Site source, Site restored, ClusterView archived, @Nullable Refe
 
     /** The source gave the query up after the archive's end. The restored cluster rightly goes further, and those windows are held to the serial run. */
     private void takeGivenUp(QueryInfo life, long through, List<Result> actual) {
-        long after = Objects.requireNonNull(source.view().catalog().stop(life.id())).stop().at() - 1;
-        List<Result> further = actual.stream().filter(result -> result.queryId == life.id() && result.end > after).toList();
+        long after = Objects.requireNonNull(source.view().catalog().stop(life.id()))
+                        .stop()
+                        .at()
+                - 1;
+        List<Result> further = actual.stream()
+                .filter(result -> result.queryId == life.id() && result.end > after)
+                .toList();
         if (serial != null && !further.isEmpty()) {
-            List<ResultLine.Window> windows = further.stream().map(result -> new ResultLine.Window(life, result.end, 0, result.rows)).toList();
+            List<ResultLine.Window> windows = further.stream()
+                    .map(result -> new ResultLine.Window(life, result.end, 0, result.rows))
+                    .toList();
             Change.QueryStopped own = restored.view().catalog().stop(life.id());
-            long last = Math.min(through, own == null ? Objects.requireNonNull(archived.catalog().query(life.id())).endsAt() : own.stop().at() - 1);
+            long last = Math.min(
+                    through,
+                    own == null
+                            ? Objects.requireNonNull(archived.catalog().query(life.id()))
+                                    .endsAt()
+                            : own.stop().at() - 1);
             assertThat(serial.gives(life.name().written(), after, last, windows))
                     .as("%s equals the serial run after %d", life.name(), after)
                     .isTrue();

@@ -108,6 +108,7 @@ final class Front implements AutoCloseable {
                 }));
     }
 
+    @SuppressWarnings("FutureReturnValueIgnored") // The proxy gives it to its caller.
     private @Nullable Object invoke(Object target, Method method, Object[] arguments)
             throws ReflectiveOperationException {
         if (!method.getName().equals("subscribe")) {

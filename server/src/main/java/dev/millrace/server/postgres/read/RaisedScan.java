@@ -93,7 +93,8 @@ final class RaisedScan implements Source {
         if (!(line instanceof ResultLine.Raised raised)) {
             throw Select.stopped((ResultLine.Stopped) line);
         } else if (raised.query().id() != query.id()
-                || (raised.query().isDropped() && query.registration().keepsLatestRows())) {
+                || (raised.query().isDropped()
+                        && (!query.isDropped() || query.registration().keepsLatestRows()))) {
             throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.because(
                     query.name().written() + " has just been dropped or defined anew; ask again");
         }

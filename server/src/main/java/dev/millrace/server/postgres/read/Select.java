@@ -133,6 +133,11 @@ public final class Select {
         if (kept.query().registration().keepsLatestRows()) {
             return RaisedScan.ofLatest(context, kept.query(), plan.where());
         }
+        if (planner.readsRaised() && kept.query().isDropped()) {
+            context.notices()
+                    .accept(kept.query().name().written() + " was dropped at "
+                            + Values.time(kept.query().endsAt()) + ", so it has nothing raised");
+        }
         return planner.readsRaised()
                 ? RaisedScan.ofAlarm(context, kept.query())
                 : new WindowScan(context, kept, rangeOf(plan.where(), kept));
