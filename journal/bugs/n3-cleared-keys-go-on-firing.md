@@ -8,6 +8,8 @@
 | A node woke from a pause, and sent an old raise (`paused-node-pages-for-cleared-keys.py`) | It trusted its own view | A post needs a tick that was asked for within 250 ms, and its body is withheld if the process has stood still since |
 | A key that was shelved and cleared went on firing (`shelved-and-cleared-key-keeps-firing.py`) | A refresh resolved only keys that were raised | It also resolves each key that is shelved, or that this node has fired, if that is not raised |
 
+On starved cores, one pause of 28 still fell between that check and the write. The check now comes just before the body's last byte.
+
 No check can stop a post that is already on its way. So the log keeps the cursor at each failed post and each change of node, for as long as an alert from then could fire. Meanwhile each refresh reads the clears since
 from the stored results, and resolves those keys again.
 
@@ -26,6 +28,7 @@ Making `SinksTest` count the resolves exactly showed one more. A node that repla
 **Keys with no clear.** A key whose alarm was created anew, or that cleared while there was no sink, was known only to the node that had fired it. After a restart it fired until it lapsed.
 Now each refresh ends by asking Alertmanager what fires, and resolves what is not due. Other senders may use the same name, so each alert has a hash of the cluster's id and its own labels as its `generatorURL`.
 A proxy that adds a label breaks that hash. Without that, every alert would have looked like a stray, and been resolved.
+At first the same refresh waited for the answer, and resolved the strays. A model found that a slow answer held up a shelf's end, and that a key which a second sink had just fired was resolved. Now the next refresh does it, after its own read.
 
 | Other way | Why not |
 |---|---|

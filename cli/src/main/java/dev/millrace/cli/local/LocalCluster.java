@@ -7,7 +7,6 @@ import dev.millrace.cli.security.Keyring;
 import dev.millrace.client.Credentials;
 import dev.millrace.server.NodeConfig;
 import dev.millrace.server.runtime.Address;
-import dev.millrace.server.runtime.FileDisk;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.channels.FileChannel;
@@ -112,11 +111,6 @@ public final class LocalCluster {
         try {
             Path home = Files.createDirectories(dir).toRealPath();
             NodeProcesses processes = new NodeProcesses(home);
-            for (int id = 0; id < size; id++) {
-                if (Files.isDirectory(dataDirOf(home, id))) {
-                    FileDisk.noteIfRenamed(dataDirOf(home, id));
-                }
-            }
             Readiness readiness = new Readiness(processes, new Probe(credentials()));
             ClusterFile file = inTurn(home, () -> startMissing(home, processes, readiness));
             List<LocalNode> wanted = file.nodes().subList(0, size);

@@ -89,6 +89,10 @@ public final class Archiver {
                 seen == null ? 0 : seen.clusterId(),
                 seen == null ? runId : Backups.idAfter(seen.writer(), runId));
         Head end = seen == null ? null : seen.end();
+        if (!mayBegin && end != null) {
+            // It is a standby that begins again after a failure.
+            source.tell(new BackupProgress(true, end.time()));
+        }
         if (asker.persist(() -> isLost(end, source))) {
             throw ArchiveWriter.onlyCopy(store, LOST_END);
         }

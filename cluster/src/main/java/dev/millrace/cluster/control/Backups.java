@@ -34,10 +34,8 @@ public final class Backups {
      * Each run of the command has a new id, so it takes the place of those of its kind that were last heard before it began, once they count
      * as silent. A standby does so only for its own archive.
      */
-    void hear(long backupId, BackupProgress told) {
+    void hear(long backupId, BackupProgress progress) {
         Heard before = byBackup.remove(backupId);
-        // A standby that begins again after a failure is still as far as it was.
-        BackupProgress progress = before != null && told.equals(BackupProgress.NONE) ? before.progress() : told;
         long firstAtMs = before == null ? clock.steadyMs() : before.firstAtMs();
         byBackup.entrySet().removeIf(each -> {
             Heard other = each.getValue();

@@ -312,10 +312,8 @@ final class Attempt implements Poster.Owner {
                     hasUnsavedPieces = true;
                     proceed();
                 });
-            } else if (of.beginsListing(refresh)) {
-                proceed();
             } else {
-                of.onRefreshed();
+                of.onRefreshed(refresh);
                 charge(0);
                 long begunAt = refresh.from().begunAt();
                 notes = notes.withRefresh(null);

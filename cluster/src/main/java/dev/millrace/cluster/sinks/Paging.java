@@ -34,6 +34,10 @@ final class Paging {
     private @Nullable Refresh refresh;
     private long readAgainAt;
     private long listAgainAt;
+    private long listingBytes;
+    /** For the next refresh. */
+    private @Nullable Strays strays;
+
     private long unreadSince = Long.MAX_VALUE;
 
     Paging(SinkHost.Context context, Sink sink, Tenure tenure, Runnable onRead) {
@@ -61,16 +65,26 @@ final class Paging {
         return refresh;
     }
 
-    /** Whether the refresh, which has no piece left, now asks Alertmanager what fires. */
-    boolean beginsListing(Refresh spent) {
+    /** It then asks Alertmanager what fires. Nothing waits for the answer, but any strays in it call for another refresh. */
+    void onRefreshed(Refresh done) {
         long now = context.view().time();
-        boolean begins = (now >= listAgainAt || spent.hasListed())
-                && spent.beginListing(context, sink.target(), shelves(), onRead);
-        listAgainAt = begins ? now + LIST_AGAIN_MS : listAgainAt;
-        return begins;
-    }
-
-    void onRefreshed() {
+        Strays found = now >= listAgainAt && strays == null ? done.newStrays(shelves(), now, context.memory()) : null;
+        if (found != null) {
+            listAgainAt = Long.MAX_VALUE;
+            listingBytes = done.heldBytes();
+            Runnable onListed = () -> {
+                listAgainAt = found.isFull() ? now : now + LIST_AGAIN_MS;
+                listingBytes = 0;
+                strays = found.isEmpty() ? null : found;
+            };
+            context.loop()
+                    .whenDone(
+                            context.receivers()
+                                    .listAlerts(
+                                            sink.target(), context.sealOf(sink).filter(), found::read),
+                            (listed, never) ->
+                                    context.loop().execute(() -> context.queue().run(found::endList, onListed)));
+        }
         refresh = null;
         tenure.refreshedUrl = sink.target().url();
     }
@@ -87,7 +101,7 @@ final class Paging {
     }
 
     long heldBytes() {
-        return watch.heldBytes() + (refresh == null ? 0 : refresh.heldBytes());
+        return watch.heldBytes() + listingBytes + (refresh == null ? 0 : refresh.heldBytes());
     }
 
     /** Whether it knows of every order that came before a result which had closed by this time. */
@@ -130,7 +144,7 @@ final class Paging {
                 && refresh == null
                 && watch.hasRead()
                 && now >= readAgainAt
-                && (notes.refresh() != null || owesRefresh(position.refreshedAt()))
+                && (notes.refresh() != null || strays != null || owesRefresh(position.refreshedAt()))
                 && hasRoom(now - position.refreshedAt())) {
             beginRefresh(alarm, position, notes, now);
         }
@@ -203,6 +217,10 @@ final class Paging {
                 clears,
                 doubt != null || lastOrderAt() > position.refreshedAt(),
                 isNewSink ? sink.createdAt() : Long.MAX_VALUE);
+        if (strays != null) {
+            begun.resolve(strays);
+            strays = null;
+        }
         refresh = begun;
         context.alarms()
                 .readForCluster(

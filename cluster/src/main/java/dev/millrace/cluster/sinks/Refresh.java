@@ -7,7 +7,6 @@ import dev.millrace.cluster.view.SinkNotes.RefreshPlace;
 import dev.millrace.cluster.view.SinkPosition;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.Bytes;
-import dev.millrace.sql.plan.SinkTarget;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.LongStream;
@@ -16,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Makes Alertmanager show exactly the keys that are raised and not shelved, a piece at a time between the changes. It fires all of those,
- * since Alertmanager forgets what it does not hear again, and resolves any other key that may be firing. That is all that a
- * receiver gets which takes only posts. Last it resolves the {@link Strays}.
+ * since Alertmanager forgets what it does not hear again, and resolves any other key that may be firing. Only some receivers
+ * give the list that shows the {@link Strays}.
  */
 final class Refresh {
     static final long EVERY_MS = 30_000;
@@ -44,10 +43,9 @@ final class Refresh {
     private final KeySet changed = new KeySet();
 
     private ResultLine.@Nullable Raised raised;
-    private @Nullable Roll roll;
     private @Nullable AlertNames names;
+    private @Nullable Roll roll;
     private @Nullable Strays strays;
-    private boolean isListing;
     private long readAt = Long.MAX_VALUE;
 
     /**
@@ -79,46 +77,23 @@ final class Refresh {
     /** Call it on the sinks' queue. */
     void noteChange(Bytes key) {
         changed.add(key);
-        if (strays != null) {
+        if (strays != null && roll != null) {
             strays.spare(sealOf(key));
         }
     }
 
-    /** Asks Alertmanager what fires, once all the pieces so far have been received. It asks again for strays that were left over, but not once the next
-     * refresh is due, or the raised keys could lapse. False if it does not ask. */
-    boolean beginListing(SinkHost.Context context, SinkTarget target, Shelves shelves, Runnable then) {
-        ResultLine.Raised read = raised;
-        long now = context.view().time();
-        boolean hasAsked = names != null || from.nextHash() == Roll.END;
-        boolean hasFoundAll = names != null && (strays == null || !strays.isFull());
-        if (read == null || hasFoundAll || (hasAsked && now - from.begunAt() >= EVERY_MS)) {
-            return false;
-        }
-        names = new AlertNames(read.query());
-        strays = null;
-        isListing = true;
-        Strays found = new Strays(
-                seal, () -> sealsDue(read, shelves, now), context.memory().fit(Integer.MAX_VALUE));
-        Runnable spareChanged = () -> {
-            found.endList();
-            if (!found.isEmpty()) {
-                changed.stream().forEach(key -> found.spare(sealOf(key)));
-                strays = found;
-            }
-        };
-        context.loop()
-                .whenDone(
-                        context.receivers().listAlerts(target, seal.filter(), found::read),
-                        (done, never) -> context.loop()
-                                .execute(() -> context.queue().run(spareChanged, () -> {
-                                    isListing = false;
-                                    then.run();
-                                })));
-        return true;
+    /** Call it before the raised keys are asked for. Any that another sink had just fired is then among those, and is spared. */
+    void resolve(Strays found) {
+        strays = found;
     }
 
-    boolean hasListed() {
-        return names != null;
+    /** For reading Alertmanager's list once all has been given. Null if it had no alarm. */
+    @Nullable
+    Strays newStrays(Shelves shelves, long now, PostRoom memory) {
+        ResultLine.Raised read = raised;
+        return read == null
+                ? null
+                : new Strays(seal, () -> sealsDue(read, shelves, now), memory.fit(Integer.MAX_VALUE));
     }
 
     /** An alarm that has stopped, or is not yet the sink's, has nothing to send. */
@@ -128,14 +103,13 @@ final class Refresh {
                 && keys.query().startsAt() == life
                 && !keys.query().isDropped()) {
             raised = keys;
+            names = new AlertNames(keys.query());
         }
     }
 
     /** Whether it has read all, and the changes that led to that have been sent, so that it overtakes none. */
     boolean mayFollow(SinkPosition sent, long now) {
-        if (isListing
-                || readAt > now
-                || (clears != null && !clears.isOver() && now - readAt < PATIENCE_FOR_CLEARS_MS)) {
+        if (readAt > now || (clears != null && !clears.isOver() && now - readAt < PATIENCE_FOR_CLEARS_MS)) {
             return false;
         }
         close();
@@ -166,11 +140,19 @@ final class Refresh {
             return Optional.empty();
         }
         Firing.Alerts alerts = firing.of(read.query());
+        if (strays != null && roll == null) {
+            LongStream.concat(sealsDue(read, shelves, now), changed.stream().mapToLong(this::sealOf))
+                    .forEach(strays::spare);
+        }
         Roll keys = roll != null ? roll : new Roll(read, mayBeFiring(alerts, shelves), from.nextHash());
         roll = keys;
         long mostBytes = Math.max(PIECE_BYTES, now - from.begunAt() < EVERY_MS ? 0 : memory.fit(OVERDUE_PIECE_BYTES));
         AlertsBody body = new AlertsBody(time, seal);
         body.beginRows(read.query(), read.keys().gap());
+        // These go first, since they end with the attempt.
+        while (strays != null && !strays.isEmpty() && body.length() < mostBytes) {
+            body.addResolved(strays.next());
+        }
         while (!keys.isSpent() && body.length() < mostBytes) {
             keys.next().forEach(entry -> add(entry, shelves.until(entry.key()), alerts, body));
         }
@@ -181,9 +163,6 @@ final class Refresh {
                 left.onSending(key, false);
             });
         });
-        while (strays != null && !strays.isEmpty() && body.length() < mostBytes) {
-            body.addResolved(strays.next());
-        }
         return body.isEmpty()
                 ? Optional.empty()
                 : Optional.of(new Piece(body.finish(), new RefreshPlace(from.begunAt(), keys.nextHash())));

@@ -45,10 +45,10 @@ final class CopySigns {
 
     /**
      * A rename changes no file's times, but it changes the folder's as {@code cp -a} would. The first new file in the folder wipes that out, so
-     * a draft is left there in its place. A folder above keeps the sign, so there it counts only if it is newer than the last sync.
+     * a draft is left there in its place.
      */
     static void noteIfRenamed(Path root) throws IOException {
-        if (wasGivenItsOldTime(root) || isInRenamedFolder(root)) {
+        if (wasGivenItsOldTime(root)) {
             noteAsOutdated(root);
         }
     }
@@ -57,25 +57,6 @@ final class CopySigns {
     static void noteAsOutdated(Path root) throws IOException {
         FileChannel.open(root.resolve(DRAFT), CREATE, WRITE).close();
         FileDisk.sync(root);
-    }
-
-    /** A container's own folders are made anew at each start, so only those of the same volume count. */
-    private static boolean isInRenamedFolder(Path root) throws IOException {
-        for (Path above = root.toRealPath().getParent(); above != null; above = above.getParent()) {
-            if (wasGivenItsOldTime(above)
-                    && above.getParent() != null
-                    && Files.getAttribute(above.getParent(), "unix:dev").equals(Files.getAttribute(root, "unix:dev"))
-                    && changedAt(above) > lastUseOf(root)) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    /** Unknown for a folder of an earlier release. */
-    private static long lastUseOf(Path root) throws IOException {
-        Path note = root.resolve(Whereabouts.FILE);
-        return Files.exists(note) ? changedAt(note) : Long.MAX_VALUE;
     }
 
     private static long changedAt(Path file) throws IOException {
@@ -90,14 +71,10 @@ final class CopySigns {
     }
 
     static void forgetRename(Path root) throws IOException {
-        if (wasGivenItsOldTime(root)) {
-            noteAsOutdated(root);
-        }
+        noteIfRenamed(root);
         if (Files.deleteIfExists(root.resolve(DRAFT))) {
             FileDisk.sync(root);
         }
-        // There may have been no room for it.
-        boolean unused = root.resolve(Whereabouts.FILE).toFile().setLastModified(System.currentTimeMillis());
     }
 
     /** As after {@code cp -r}. */

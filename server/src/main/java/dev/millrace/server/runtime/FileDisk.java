@@ -60,16 +60,10 @@ public final class FileDisk implements Disk, AutoCloseable {
                 lock.close();
                 throw new StartFailure("another node is using the data folder " + root);
             }
-            Whereabouts.note(root);
             return new FileDisk(root, lock);
         } catch (IOException e) {
             throw new StartFailure("cannot write to the data folder " + root + ": " + IoErrors.reason(e));
         }
-    }
-
-    /** Call it before writing in a folder above a data folder, which would wipe out the sign of a rename. */
-    public static void noteIfRenamed(Path dataFolder) throws IOException {
-        CopySigns.noteIfRenamed(dataFolder);
     }
 
     @Override

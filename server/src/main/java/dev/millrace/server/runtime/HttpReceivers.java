@@ -3,6 +3,8 @@ package dev.millrace.server.runtime;
 import dev.millrace.cluster.sinks.Receivers;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.SinkTarget;
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
 import java.net.ConnectException;
 import java.net.HttpURLConnection;
 import java.net.URI;
@@ -97,17 +99,22 @@ public final class HttpReceivers implements Receivers {
                 : CompletableFuture.failedFuture(failure);
     }
 
-    /** Another node may have taken the sink over during a pause, so this is asked at the last moment. */
+    /** Another node may have taken the sink over during a pause, so this is asked just before the last byte is written. */
     private static HttpRequest.BodyPublisher unlessPaused(Bytes body, PauseWatch watch) {
-        HttpRequest.BodyPublisher bytes =
-                HttpRequest.BodyPublishers.ofByteArray(body.array(), body.offset(), body.length());
+        int allButOne = body.length() - 1;
+        InputStream lastByte = new ByteArrayInputStream(body.array(), body.offset() + allButOne, 1) {
+            @Override
+            public synchronized int read(byte[] into, int offset, int length) {
+                if (available() > 0 && watch.hasPaused()) {
+                    throw new PausedException();
+                }
+                return super.read(into, offset, length);
+            }
+        };
         return HttpRequest.BodyPublishers.fromPublisher(
-                subscriber -> {
-                    if (watch.hasPaused()) {
-                        throw new PausedException();
-                    }
-                    bytes.subscribe(subscriber);
-                },
+                HttpRequest.BodyPublishers.concat(
+                        HttpRequest.BodyPublishers.ofByteArray(body.array(), body.offset(), allButOne),
+                        HttpRequest.BodyPublishers.ofInputStream(() -> lastByte)),
                 body.length());
     }
 

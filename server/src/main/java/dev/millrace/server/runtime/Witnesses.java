@@ -16,6 +16,7 @@ final class Witnesses {
     }
 
     synchronized void beginIn(Path folder) throws IOException {
+        Whereabouts.beginIn(root);
         CopySigns.forgetRename(root);
         CopySigns.renewWitness(folder);
         folders.add(folder);

@@ -125,6 +125,14 @@ class FileDiskTest {
     }
 
     @Test
+    void soIsThatOtherOnceTheNodeHasGoneBack() throws Exception {
+        Path root = markedFolderAfter("cp -a data newer");
+        runIn(folder.resolve("newer"));
+        runIn(root);
+        assertThat(runIn(folder.resolve("newer"))).as("the older folder shows").isTrue();
+    }
+
+    @Test
     void butNotAnotherFolderThatHasTakenItsPlace() throws Exception {
         Path root = markedFolderAfter("mv data newer");
         runIn(root);
@@ -136,7 +144,11 @@ class FileDiskTest {
     void soIsOneInAFolderThatWasRenamedSinceItsLastUse() throws Exception {
         Path root = folder.resolve("site/grid/data");
         runIn(root);
-        run("sleep 0.1; mv site old; cp -a old site; rm -r site; mv old site");
+        run("touch -d 2020-01-01 site");
+        assertThat(runIn(root)).isFalse();
+        run("mv site old; cp -a old site");
+        runIn(root);
+        run("rm -r site; mv old site; touch site/new");
         assertThat(runIn(root)).as("the older folder shows").isTrue();
         assertThat(runIn(root)).isFalse();
     }

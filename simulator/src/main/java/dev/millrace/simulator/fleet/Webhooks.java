@@ -51,6 +51,7 @@ public final class Webhooks {
     private BiFunction<String, String, Answer> answers = (node, url) -> Answer.TAKES;
 
     private @Nullable Supplier<String> alerts;
+    private long listMs;
     private long answerMs = 3;
 
     Webhooks(World world) {
@@ -72,7 +73,8 @@ public final class Webhooks {
     }
 
     /** They then answer as Alertmanager does when it is asked what fires. */
-    public void listAlertsWith(Supplier<String> json) {
+    public void listAlertsWith(Supplier<String> json, long afterMs) {
+        listMs = afterMs;
         alerts = json;
     }
 
@@ -90,7 +92,7 @@ public final class Webhooks {
                     return Receivers.super.listAlerts(target, filter, reader);
                 }
                 CompletableFuture<byte[]> reply = new CompletableFuture<>();
-                world.after(answerMs, () -> reply.complete(list.get().getBytes(StandardCharsets.UTF_8)));
+                world.after(listMs, () -> reply.complete(list.get().getBytes(StandardCharsets.UTF_8)));
                 return reply.thenAccept(reader).handle((read, refusal) -> true);
             }
         };

@@ -3,6 +3,7 @@ package dev.millrace.simulator.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.millrace.cluster.access.NodeApi;
 import dev.millrace.cluster.archive.ArchiveStore;
 import dev.millrace.cluster.archive.Archiver;
 import dev.millrace.records.text.RecordFormat;
@@ -59,6 +60,17 @@ class FullArchiveDiskTest {
         world.runFor(16_000);
         follow(other);
         assertThat(source.status().problems()).as("standbys that are behind").hasSize(1);
+    }
+
+    @Test
+    void aStandbyThatKeepsFailingIsNamedAgainAfterTheVotersRestart() {
+        follow(folder);
+        capacityBytes = 0;
+        source.machines().get(0).kill();
+        world.runFor(20_000);
+        assertThatThrownBy(() -> source.archiverTo(folder, NodeApi::backup, false))
+                .hasMessageContaining("No space");
+        assertThat(source.status().problems()).anyMatch(problem -> problem.startsWith("A standby's archive is"));
     }
 
     private void follow(ArchiveStore store) {

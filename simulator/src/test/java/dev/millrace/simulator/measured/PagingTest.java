@@ -192,10 +192,22 @@ class PagingTest {
     }
 
     @Test
-    void aKeyThatIsRaisedWhileAlertmanagerIsAskedIsNotResolved() {
+    void aShelfsEndDoesNotWaitForAlertmanagersList() {
+        desk.fleet.webhooks().listAlertsWith(() -> "[]", 15_000);
+        desk.sql(ON_RECORDS + PAGE);
+        raise(IntStream.of(1));
+        desk.sql("SHELVE ALARM off FOR 5 SECONDS");
+        run(3000);
+        assertThat(firing()).isEmpty();
+        run(4000);
+        assertExact();
+    }
+
+    @Test
+    void aKeyThatAnySinkFiresWhileAlertmanagerIsAskedIsNotResolved() {
         listAlerts();
         desk.fleet.webhooks().answerAfter(300);
-        desk.sql(ON_RECORDS + PAGE);
+        desk.sql(ON_RECORDS + PAGE + PAGE.replace("page", "twin"));
         raise(IntStream.range(0, KEYS));
         for (int step = 0; step < 200; step++) {
             raise(IntStream.of(KEYS + step));
@@ -405,10 +417,14 @@ class PagingTest {
 
     /** Without this, Alertmanager is behind a proxy that passes only posts. */
     private void listAlerts() {
-        desk.fleet.webhooks().listAlertsWith(() -> {
-            passPostsOn();
-            return manager.listing(desk.now() + clockErrorMs);
-        });
+        desk.fleet
+                .webhooks()
+                .listAlertsWith(
+                        () -> {
+                            passPostsOn();
+                            return manager.listing(desk.now() + clockErrorMs);
+                        },
+                        500);
     }
 
     private void passPostsOn() {
