@@ -13,11 +13,12 @@ import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.fleet.Host;
-import dev.millrace.testkit.KnownBug;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RepeatedRequestsTest {
     private final Scene scene = new Scene(3, "SELECT id FROM s");
@@ -64,21 +65,52 @@ class RepeatedRequestsTest {
         }
     }
 
-    @KnownBug(value = "H14", shows = "the later loss still awaits consent")
-    @Test
-    void aLateCopyOfAcceptLossDoesNotConsentToALaterLoss() {
-        ProducerNumber number = new ProducerNumber("operator", 0);
-        scene.await(scene.node(0).acceptLoss(number));
-        scene.fleet.hosts().forEach(host -> host.machine().kill());
-        scene.machine(1).disk().wipe();
-        scene.machine(2).disk().wipe();
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aLateCopyOfAcceptLossDoesNotConsentToALaterLoss(boolean isNumbered) {
+        ProducerNumber number = isNumbered ? new ProducerNumber("operator", 0) : null;
+        scene.machine(0).pause();
+        CompletableFuture<Void> copy = scene.node(0).acceptLoss(number);
+        for (int node = 1; node < 3; node++) {
+            scene.machine(node).kill();
+            scene.machine(node).disk().wipe();
+        }
         scene.world.runFor(10_000);
-        assertRefused(scene.node(0).status(), ErrorCode.UNAVAILABLE);
-
-        var unused = scene.node(0).acceptLoss(number);
+        scene.machine(0).resume();
         scene.world.runFor(15_000);
-        boolean isRefused = scene.await(scene.node(0).status().handle((status, refusal) -> refusal != null));
-        assertThat(isRefused).as("the later loss still awaits consent").isTrue();
+
+        assertThat(isRefused(scene.node(0).status()))
+                .as("the later loss still awaits consent")
+                .isTrue();
+        assertThatThrownBy(copy::join).hasMessageContaining("has just been paused");
+        scene.await(scene.node(0).acceptLoss(new ProducerNumber("operator", 1)));
+        scene.awaitReady();
+    }
+
+    /** The copy is the operator's request, or the word that other nodes passed on. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aLateCopyOfDeclareLostDoesNotCoverALaterAbsence(boolean isAsked) {
+        Host gone = scene.fleet.hosts().get(2);
+        ProducerNumber number = new ProducerNumber("operator", 0);
+        gone.hold();
+        gone.machine().kill();
+        scene.world.runFor(2000);
+        scene.machine(0).pause();
+        var unused = scene.node(isAsked ? 0 : 1).setStanding(gone.address(), Member.Standing.LOST, number);
+        scene.world.runFor(70_000);
+        scene.machine(1).kill();
+        scene.world.runFor(10_000);
+        scene.machine(0).resume();
+        scene.world.runFor(15_000);
+
+        assertThat(isRefused(scene.node(0).status()))
+                .as("the absent voter is still awaited")
+                .isTrue();
+    }
+
+    private boolean isRefused(CompletableFuture<?> reply) {
+        return scene.await(reply.handle((value, refusal) -> refusal != null));
     }
 
     @Test

@@ -11,6 +11,7 @@ import java.util.function.Supplier;
 /**
  * Voters that an operator has declared gone for good. Every node that hears the word repeats it until it expires, or
  * until it hears from the voter again. Otherwise a stale word would weaken the gate when that voter next went down.
+ * A node that has just been paused cannot tell how old a word is, and ignores it.
  */
 final class LostVoters {
     private static final long LIFETIME_MS = 60_000;
@@ -26,11 +27,15 @@ final class LostVoters {
     private final Supplier<Collection<String>> contacts;
     private final Map<String, Long> expiresAtMs = new HashMap<>();
 
-    LostVoters(Environment environment, Messenger messenger, Supplier<Collection<String>> contacts) {
+    LostVoters(Environment environment, Messenger messenger, Pauses pauses, Supplier<Collection<String>> contacts) {
         this.environment = environment;
         this.messenger = messenger;
         this.contacts = contacts;
-        messenger.on(VoterLost.class, (from, word) -> remember(word));
+        messenger.on(VoterLost.class, (from, word) -> {
+            if (!pauses.hasJustEnded()) {
+                remember(word);
+            }
+        });
     }
 
     void declare(String address) {

@@ -25,6 +25,10 @@ public final class StandingChanges {
     private static final long LEADER_ANSWERS_WITHIN_MS = 1500;
     private static final long LOOK_GAP_MS = 50;
     private static final long SIGN_OF_LIFE_WITHIN_MS = 300;
+    private static final Outcome MAY_BE_OLD = new Outcome.Refused(
+            ErrorCode.UNAVAILABLE,
+            "this node has just been paused, and cannot tell whether the command was meant for an earlier loss."
+                    + " Nothing was done; ask another node, or this one again in 10 s");
 
     private final Loop loop;
     private final Messenger messenger;
@@ -137,6 +141,10 @@ public final class StandingChanges {
      */
     private void tellRaftAndSubmit(
             Runnable tellRaft, Submission word, Submission.Unconfirmed entry, Consumer<Outcome> then) {
+        if (consensus.hasJustWoken()) {
+            then.accept(MAY_BE_OLD);
+            return;
+        }
         if (!entry.caller().isNamed()) {
             // A cluster without tokens has no audit record.
             tellRaft.run();
@@ -144,6 +152,10 @@ public final class StandingChanges {
             return;
         }
         Runnable give = () -> {
+            if (consensus.hasJustWoken()) {
+                owed.settle(entry, () -> then.accept(MAY_BE_OLD));
+                return;
+            }
             tellRaft.run();
             ticks.submit(word, outcome -> {
                 if (outcome instanceof Outcome.Unknown
