@@ -1,7 +1,11 @@
-# W79: clocks that are set right are doubted
+# W79: clocks that were set right were doubted
 
-In seed 820040 all five clocks were 269 ms slow for 24 s, and four voters restarted meanwhile. When the clocks were set right, those four saw a step, and held it back for 5 minutes.
-The simulator waits 60 s for a status with no problem, so `Converges` failed before any result was checked.
+A model running the simulator found it. In seed 820040 all five clocks were 269 ms slow for 24 s, and four voters restarted meanwhile. When the clocks were set right, those four saw a step, and held it back for 5 minutes.
+Records were stamped by the slow time, and `status` said so.
 
-Nothing was tried. A node that starts with a wrong clock cannot tell a correction from a fault. The one voter that kept running could, since the step brings the others to its own time.
-Believing a step on such a witness's word would mend this case, though not one in which every node restarts.
+**Cause.** A node that starts with a wrong clock cannot tell a correction from a fault. One that kept running can, since its clock comes back to the time that it has kept.
+
+**Fix.** The leader notes such a return in a node's reports. If the voters' clocks then show that node's time, it believes their step at once, and marks the windows that overlap the jump.
+If every node restarted, nobody has seen the first step, and the second is doubted like any other.
+
+**Test.** `ClockStepTest.clocksThatAreSetRightAreBelievedIfOneNodeKeptTheTime`. It replaces the seed, which no longer drew the case.

@@ -46,6 +46,24 @@ final class ClockStepTest {
         assertThat(scene.results().subList(1, 8)).containsOnly(10L);
     }
 
+    @ParameterizedTest
+    @CsvSource({"-114, 0", "-114, 2", "-269, 0", "-269, 2", "-800, 0", "-800, 1"})
+    void clocksThatAreSetRightAreBelievedIfOneNodeKeptTheTime(long stepMs, int keepsRunning) {
+        Scene scene = new Scene(3, COUNT);
+        setClocks(scene, stepMs);
+        for (int after = 1; after < 3; after++) {
+            scene.machine((keepsRunning + after) % 3).kill();
+            scene.world.runFor(3000);
+            scene.awaitReady();
+        }
+        assertThat(leadMs(scene)).isLessThan(-100L);
+        setClocks(scene, 0);
+        scene.world.runFor(8000);
+
+        assertThat(status(scene).problems()).isEmpty();
+        assertThat(leadMs(scene)).isBetween(-100L, 0L);
+    }
+
     @Test
     void aNewLeaderAndRestartedVotersGoOnIgnoringAStep() {
         Scene scene = new Scene(3, COUNT);

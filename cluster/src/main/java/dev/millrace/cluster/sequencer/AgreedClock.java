@@ -36,6 +36,13 @@ final class AgreedClock {
     private static final long LONGEST_STALL_MS = 10_000;
 
     private record Reading(long wallMinusSteadyMs, long heldStepMs, long atMs) {
+        /** Whether the wall clock had fallen behind the time that its node kept, and is now back at that. */
+        boolean undoesStepBackOf(Reading earlier) {
+            return earlier.heldStepMs < 0
+                    && heldStepMs == 0
+                    && Math.abs(wallMinusSteadyMs - earlier.wallMinusSteadyMs) <= TOLERANCE_MS;
+        }
+
         Reading believed() {
             return heldStepMs > 0 ? new Reading(wallMinusSteadyMs + heldStepMs, 0, atMs) : this;
         }
@@ -45,6 +52,9 @@ final class AgreedClock {
     private final SteadiedClock own;
     private final String self;
     private final Map<String, Deque<Reading>> readings = new TreeMap<>();
+
+    /** By node, when its wall clock came back to the time that it had kept. */
+    private final Map<String, Long> setRightAtMs = new TreeMap<>();
 
     /** The latest time that was agreed, less the steady clock then. */
     private OptionalLong runningOffsetMs = OptionalLong.empty();
@@ -73,10 +83,26 @@ final class AgreedClock {
         long steadyMs = clock.steadyMs();
         Deque<Reading> latest = readings.computeIfAbsent(node, unused -> new ArrayDeque<>());
         Reading reading = new Reading(wallMs - steadyMs, heldStepMs, steadyMs);
+        if (!latest.isEmpty() && reading.undoesStepBackOf(latest.getLast())) {
+            setRightAtMs.put(node, steadyMs);
+        }
         latest.add(steadyMs < believesStepsUntilMs ? reading.believed() : reading);
         if (latest.size() > READINGS_KEPT) {
             latest.remove();
         }
+    }
+
+    /**
+     * Whether a step forward only undoes a step back. Voters that started in between cannot know that, but a node that saw both has
+     * kept the time which they now show.
+     */
+    boolean isCorrection(long agreedMs, long shownMs) {
+        long steadyMs = clock.steadyMs();
+        return shownMs - agreedMs > SteadiedClock.STEP_MS
+                && setRightAtMs.entrySet().stream()
+                        .filter(node -> steadyMs - node.getValue() < SteadiedClock.DOUBT_MS)
+                        .flatMapToLong(node -> estimate(node.getKey(), steadyMs).stream())
+                        .anyMatch(keptMs -> Math.abs(keptMs - shownMs) <= TOLERANCE_MS);
     }
 
     /** Ends the doubt about a step forward to this time. The other nodes follow when they see the ticks. */
@@ -87,7 +113,7 @@ final class AgreedClock {
                 new ArrayDeque<>(latest.stream().map(Reading::believed).toList()));
         believesStepsUntilMs = steadyMs + READING_LIFE_MS;
         runningOffsetMs = OptionalLong.of(shownMs - steadyMs);
-        LOG.warn("The producers' clocks have made the same step as the voters', so it is believed");
+        LOG.warn("The voters' step is believed, since the producers' clocks or a node's kept time agree with it");
     }
 
     /** Empty until a majority's clocks are known. */

@@ -285,7 +285,7 @@ public final class Sequencer implements Root {
             long time = cadence.timeFor(dueTime, agreedMs);
             long shownMs = agreedClock.shownMs(raft.voters()).orElse(agreedMs);
             propose(raft, time, shownMs, timekeeper.onTick(time, lastTime, agreedMs, shownMs));
-            if (stepWitness.confirmsStep(time, shownMs)) {
+            if (stepWitness.confirmsStep(time, shownMs) || agreedClock.isCorrection(agreedMs, shownMs)) {
                 agreedClock.believeStep(shownMs);
             }
         });
