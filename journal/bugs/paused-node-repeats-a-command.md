@@ -5,4 +5,4 @@ A model testing the operator's tools found it. `drain` tried a paused node first
 The command numbered its request, but these endpoints ignored the number. From level 8, `drain`, `activate`, `declare-lost` and `accept-loss` go to the log as `Submission.Numbered`, and the sequencer remembers them as it does statements.
 The last two are told to Raft before the log, so they first ask the log about their number. `RepeatedRequestsTest` shows it.
 
-With no leader they go ahead after 1.5 s, which they now cost. So a copy that wakes while the cluster has no leader is still heard by Raft, though the log then ignores it. That is H14, which is open: a copy of `accept-loss` can consent to a later loss. The command would have to name the election that its operator saw.
+With no leader they go ahead after 1.5 s, which they now cost. A copy that wakes while the cluster has no leader is [H14](h14-old-consent-covers-a-later-loss.md).

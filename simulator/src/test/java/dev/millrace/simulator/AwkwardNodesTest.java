@@ -43,7 +43,6 @@ final class AwkwardNodesTest {
         assertThat(scene.await(scene.ingest(0, 1, 1)).accepted()).isEqualTo(1);
     }
 
-    @KnownBug(value = "H12", shows = "what status says of slow disks")
     @Test
     void statusTellsWhenEveryDiskIsSlow() {
         Scene scene = new Scene(3, "SELECT id FROM s");
@@ -56,6 +55,10 @@ final class AwkwardNodesTest {
         assertThat(status(scene).problems())
                 .as("what status says of slow disks")
                 .anyMatch(problem -> problem.contains("disk"));
+
+        scene.fleet.hosts().forEach(host -> host.machine().disk().setLatencyMicros(1000, 100));
+        scene.world.runFor(5000);
+        assertThat(status(scene).problems()).noneMatch(problem -> problem.contains("disk"));
     }
 
     private static ClusterStatus status(Scene scene) {

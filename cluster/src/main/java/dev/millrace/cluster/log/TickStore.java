@@ -31,6 +31,9 @@ final class TickStore implements TickHistory {
     /** No sound disk takes this long over a page, and a pause of the whole node is over by the next report. */
     private static final long STUCK_MS = 3_000;
 
+    /** An acknowledgment waits for two syncs in turn, which then take all the time that a result may. */
+    private static final long SLOW_MS = 150;
+
     record FetchTicks(long fromIndex) {}
 
     /** A {@link TickPage}, or no bytes for an empty one. It may hold thousands of queries, so neither loop touches it. */
@@ -184,9 +187,12 @@ final class TickStore implements TickHistory {
             return List.of(
                     "it has saved nothing for " + pageMs() / 1000 + " s, so its copies do not count; check its disk");
         }
-        return failuresInARow < FAILURES_TO_REPORT
-                ? List.of()
-                : List.of("no node that answers has tick " + (syncedThrough + 1) + " of the log");
+        if (failuresInARow >= FAILURES_TO_REPORT) {
+            return List.of("no node that answers has tick " + (syncedThrough + 1) + " of the log");
+        }
+        return syncMs() > SLOW_MS
+                ? List.of("its disk takes over " + SLOW_MS + " ms for each sync, which can make acknowledgments late")
+                : List.of();
     }
 
     private void storeThenContinue(List<Tick> page, long goal) {
