@@ -1,5 +1,6 @@
 package dev.millrace.cluster.control;
 
+import dev.millrace.cluster.runtime.PeerHealth;
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
@@ -22,9 +23,6 @@ import java.util.function.ToLongFunction;
  */
 final class NodeHealth {
     private static final long SLOWER_BY_MS = 20;
-
-    /** Less may be a run of hiccups. A report rests on a second's samples, so such slowness must outlast the samples that first showed it. */
-    private static final long PLAINLY_SLOWER_BY_MS = 64;
 
     /** Healthy replicas do not all close a window at once, and so may be almost this far apart. */
     private static final long TRAILING_BY_MS = 400;
@@ -106,7 +104,7 @@ final class NodeHealth {
         Member member = view.member(address);
         return member != null
                 && view.slow().contains(member.id())
-                && !slowerThanMost(SLOWER_BY_MS).contains(member.id());
+                && !slowerBy(SLOWER_BY_MS, excessOverMostMs()).contains(member.id());
     }
 
     /** A new leader has no suspicions, and starts the probation again for those that the last one named. */
@@ -119,9 +117,10 @@ final class NodeHealth {
         long stepMs = Math.min(LONGEST_STEP_MS, view.time() - reviewedAt);
         reviewedAt = view.time();
         List<Member> active = view.topology().active();
-        Set<Integer> plainlySlow = slowerThanMost(PLAINLY_SLOWER_BY_MS);
+        Map<Integer, Long> excessMs = excessOverMostMs();
+        Set<Integer> plainlySlow = slowerBy(PeerHealth.STUCK_MS, excessMs);
         ShardId.ORDINARY.forEach(shard -> addTrailingReplicas(shard, plainlySlow));
-        Set<Integer> slow = slowerThanMost(SLOWER_BY_MS);
+        Set<Integer> slow = slowerBy(SLOWER_BY_MS, excessMs);
         slow.addAll(plainlySlow);
         long room = active.size() / NODES_PER_SLOW_ONE
                 - active.stream()
@@ -133,6 +132,7 @@ final class NodeHealth {
             boolean isWarmingUp = !standing.hasBeenReady && view.time() - standing.startedAt < WARMING_UP_MS;
             boolean isSlow = slow.contains(member.id()) && !isWarmingUp;
             standing.slowMs = Math.max(0, Math.min(LASTING_MS, standing.slowMs + (isSlow ? stepMs : -stepMs)));
+            // Less than plain slowness may be a run of hiccups, so it must outlast the samples that first showed it.
             long afterMs = plainlySlow.contains(member.id()) ? DEGRADED_AFTER_MS : 2 * DEGRADED_AFTER_MS;
             if (isSlow && standing.slowMs >= afterMs && (isHeldSlow(member) || room-- > 0)) {
                 holdSlow(standing);
@@ -190,8 +190,14 @@ final class NodeHealth {
         standing.slowUntil = Math.max(standing.restsUntil, view.time() + PROBATION_MS);
     }
 
+    private static Set<Integer> slowerBy(long leastMs, Map<Integer, Long> excessMs) {
+        Set<Integer> slow = new HashSet<>(excessMs.keySet());
+        slow.removeIf(id -> excessMs.getOrDefault(id, 0L) <= leastMs);
+        return slow;
+    }
+
     /** In a large cluster most nodes are idle, so one that has shards must also be slower than most that have them. */
-    private Set<Integer> slowerThanMost(long byMs) {
+    private Map<Integer, Long> excessOverMostMs() {
         ToLongFunction<NodeReport> slownessMs = report -> report.health().slownessMs();
         Topology topology = view.topology();
         long usualMs = reports.median(view, slownessMs);
@@ -199,15 +205,15 @@ final class NodeHealth {
                 usualMs,
                 reports.median(
                         topology.active().stream().filter(topology::isOwner).toList(), slownessMs));
-        Set<Integer> slow = new HashSet<>();
+        Map<Integer, Long> excessMs = new HashMap<>();
         for (Member member : topology.active()) {
-            long limitMs = 3 * (topology.isOwner(member) ? usualForOwnersMs : usualMs) + byMs;
+            long limitMs = 3 * (topology.isOwner(member) ? usualForOwnersMs : usualMs);
             NodeReport report = reports.of(member);
-            if (member.up() && report != null && slownessMs.applyAsLong(report) > limitMs) {
-                slow.add(member.id());
+            if (member.up() && report != null) {
+                excessMs.put(member.id(), slownessMs.applyAsLong(report) - limitMs);
             }
         }
-        return slow;
+        return excessMs;
     }
 
     /** Replicas of a shard do the same work, so one that trails the best is short of CPU, whatever the load is. */

@@ -10,6 +10,7 @@ import dev.millrace.cluster.view.Patience;
 import dev.millrace.cluster.view.Stranded.Sender;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Submission;
+import dev.millrace.engine.time.Edition;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.ProducerNumber;
@@ -244,6 +245,7 @@ public final class HoldUps {
                         producers.withUnknownStreams(),
                         overdue.stream().mapToLong(request -> Sender.producerOf(request.number)))
                 .distinct()
+                .limit(ticks.view().follows(Edition.EIGHTH) ? 1 : Long.MAX_VALUE)
                 .toArray();
         List<Sender> newcomers = producers.newcomers(self);
         if (waiting.length > 0 || !newcomers.isEmpty() || ticks.view().mayBeSentRows(self)) {

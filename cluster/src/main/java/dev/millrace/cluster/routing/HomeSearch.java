@@ -1,6 +1,7 @@
 package dev.millrace.cluster.routing;
 
 import dev.millrace.cluster.routing.Router.Move;
+import dev.millrace.cluster.runtime.PeerHealth;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Topology;
 import java.util.HashMap;
@@ -111,9 +112,9 @@ final class HomeSearch {
          */
         private double mostDelayMs() {
             double ownMs = Math.max(
-                    move.isForRelief() ? SpillRule.QUICK_MS : SpillRule.STUCK_MS,
+                    move.isForRelief() ? SpillRule.QUICK_MS : PeerHealth.STUCK_MS,
                     node.ownDelayMs().getAsDouble());
-            return place.rank() < Topology.FIRST_POOL ? Math.min(SpillRule.STUCK_MS, ownMs) : ownMs;
+            return place.rank() < Topology.FIRST_POOL ? Math.min(PeerHealth.STUCK_MS, ownMs) : ownMs;
         }
 
         /** Each refusal doubles the stride, so a few questions get past any number of full homes. Searches that began together part by chance. */

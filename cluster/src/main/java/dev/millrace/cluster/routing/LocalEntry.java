@@ -7,6 +7,7 @@ import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.FadingSum;
 import dev.millrace.cluster.runtime.Loop;
+import dev.millrace.cluster.runtime.PeerHealth;
 import dev.millrace.cluster.tables.TableHost;
 import dev.millrace.records.Ack;
 import dev.millrace.records.MillraceException;
@@ -61,7 +62,7 @@ public final class LocalEntry {
 
     /** See {@link Router.Job}. A small request passes the large ones in line, and its acknowledgment does not wait for their folds. */
     boolean isSlight(Ingest request) {
-        return admission.isSmallHere(request.body().length()) && log.copyDelayMs() <= SpillRule.STUCK_MS;
+        return admission.isSmallHere(request.body().length()) && log.copyDelayMs() <= PeerHealth.STUCK_MS;
     }
 
     /** About what a request will take of the CPU, if its rows are like those of the last few. */

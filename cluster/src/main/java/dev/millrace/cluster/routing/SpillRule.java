@@ -1,5 +1,7 @@
 package dev.millrace.cluster.routing;
 
+import static dev.millrace.cluster.runtime.PeerHealth.STUCK_MS;
+
 import dev.millrace.cluster.routing.Router.Job;
 import dev.millrace.cluster.view.Member;
 import org.jspecify.annotations.Nullable;
@@ -11,9 +13,6 @@ import org.jspecify.annotations.Nullable;
 final class SpillRule {
     /** A delay up to this costs less than the partial that one more node would have to ship. */
     static final double QUICK_MS = 16;
-
-    /** A node that is stuck for this long is worth going round, whatever the cause. */
-    static final double STUCK_MS = 64;
 
     /** A delay that has not lasted this long is a hiccup. Were each to move producers, they would sink faster than they climb. */
     static final long LASTING_MS = 400;

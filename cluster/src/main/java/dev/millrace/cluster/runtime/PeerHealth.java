@@ -16,6 +16,9 @@ public final class PeerHealth {
     /** How much longer than usual a prompt peer may take. */
     public static final long SLACK_MS = 30;
 
+    /** A delay this long is no hiccup, and its node is worth going round whatever the cause. */
+    public static final long STUCK_MS = 64;
+
     static final long PROBE_GAP_MS = 200;
 
     private static final double MEMORY_MS = 2000;

@@ -27,6 +27,9 @@ import java.util.stream.Collectors;
  * {@code accepted_at} have no clock to stop, so a stall marks them, back to the last that was sealed and for as long again.
  */
 public final class HoldRule {
+    /** At level 7, a stream that has had no record is spared a stall this short. Replays depend on it. */
+    private static final long SPARED_AT_SEVENTH_MS = 700;
+
     /** A spell that is this old is marked, and a hold that has run this long is not lengthened. */
     public static final long BOUND_MS = 20_000;
 
@@ -58,7 +61,7 @@ public final class HoldRule {
                 if (isThird && isStall(all)) {
                     boolean sparesUnused = !view.doubtsEverySilence()
                             && !all.pastBound()
-                            && all.overdueMs() <= Patience.UNUSED_STREAMS_MS
+                            && all.overdueMs() <= SPARED_AT_SEVENTH_MS
                             && view.follows(Edition.SEVENTH);
                     view.catalog().liveStreams().stream()
                             .filter(stream -> !sparesUnused || view.nextOffset(stream.id()) > 0)

@@ -20,7 +20,7 @@ public final class Patience {
      */
     public static final long STALL_MS = 450;
 
-    /** See {@link #excuses}. At level 7, each stream that has had no record is spared a stall this short. */
+    /** See {@link #excuses}. */
     public static final long UNUSED_STREAMS_MS = 700;
 
     /** One part for a report to be due, one for it to be overdue, and one for the rows' age. */

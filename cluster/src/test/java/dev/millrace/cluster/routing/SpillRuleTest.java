@@ -2,6 +2,7 @@ package dev.millrace.cluster.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.cluster.runtime.PeerHealth;
 import dev.millrace.cluster.view.Member;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -80,9 +81,9 @@ class SpillRuleTest {
 
     @Test
     void aNodeThatTakesLittleSpillsOnlyWhenItIsStuck() {
-        assertThat(routerOf(first).choose(new Router.Job(TAG, 0, SpillRule.STUCK_MS, 0)))
+        assertThat(routerOf(first).choose(new Router.Job(TAG, 0, PeerHealth.STUCK_MS, 0)))
                 .isNull();
-        assertThat(routerOf(first).choose(new Router.Job(TAG, 0, SpillRule.STUCK_MS + 1, 0)))
+        assertThat(routerOf(first).choose(new Router.Job(TAG, 0, PeerHealth.STUCK_MS + 1, 0)))
                 .isIn(children);
     }
 
