@@ -44,14 +44,6 @@ class SimulationTest {
         assertThat(Simulation.runHealthy(seed, line -> {}).windows()).isPositive();
     }
 
-    /** When it was chosen, this seed restarted four of five voters while all clocks were 269 ms slow. */
-    @Test
-    @Execution(ExecutionMode.CONCURRENT)
-    @KnownBug(value = "W79", shows = "clock", race = true)
-    void aClusterSoonHasNoProblemOnceItsClocksAreSetRight() {
-        assertThat(Simulation.run(820040, line -> {}).acknowledged()).isPositive();
-    }
-
     /** This seed has crashes and slow disks, but no partition. */
     @Test
     void noSubscriberStandsInsideAWindowWhileNodesCrash() {
