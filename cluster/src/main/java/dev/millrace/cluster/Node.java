@@ -146,12 +146,10 @@ public final class Node implements Backend {
     @Override
     public CompletableFuture<Ack> ingest(
             String stream, RecordFormat format, Bytes body, @Nullable ProducerNumber number, Client client) {
-        CompletableFuture<Ack> reply = new CompletableFuture<>();
-        environment.loop().executeSoon(() -> {
+        return environment.loop().callSoon(reply -> {
             parts.timedProducers.note(stream, number);
             parts.entrance.ingest(new Ingest(stream, format, body, number, client), reply);
         });
-        return reply;
     }
 
     @Override

@@ -77,10 +77,28 @@ public interface Loop extends Executor {
         void cancel();
     }
 
-    /** Runs the action on the loop, from any thread. The action sees to it that the future completes. */
+    /** Runs the action on the loop, from any thread. The action sees to it that its future completes, and the caller's then does. */
     default <T> CompletableFuture<T> call(Consumer<CompletableFuture<T>> action) {
-        CompletableFuture<T> reply = new CompletableFuture<>();
-        execute(() -> action.accept(reply));
-        return reply;
+        return callBy(this, action);
+    }
+
+    /** The same, by way of {@link #executeSoon}. */
+    default <T> CompletableFuture<T> callSoon(Consumer<CompletableFuture<T>> action) {
+        return callBy(this::executeSoon, action);
+    }
+
+    /** Any thread that touches a complete future may run its dependents, so the caller must not have the one that the loop's hang on. */
+    private <T> CompletableFuture<T> callBy(Executor way, Consumer<CompletableFuture<T>> action) {
+        CompletableFuture<T> own = new CompletableFuture<>();
+        CompletableFuture<T> callers = new CompletableFuture<>();
+        whenDone(own, (value, failure) -> {
+            if (failure == null) {
+                callers.complete(value);
+            } else {
+                callers.completeExceptionally(failure);
+            }
+        });
+        way.execute(() -> action.accept(own));
+        return callers;
     }
 }
