@@ -16,4 +16,4 @@
 
 **Tests.** `MovedKeysTest`, with 300 seeds of keys that move twice. `theyDoSoInAStreamBehindAWholeFetchFromAFastClock` is marked.
 
-**Cost.** A table's backlog is read twice, and nothing is written during the first reading. A fetch whose stamps are out of order has its keys hashed.
+**Cost.** A table's backlog is read twice, and nothing is written during the first reading. A model that tested the fix ran a connector of 256 MB out of memory with 1.5 million keys. It now stops and asks for more heap. We kept the fix, since a wrong table is worse than a loud stop. A fetch whose stamps are out of order has its keys hashed.

@@ -1,5 +1,6 @@
 package dev.millrace.kafka;
 
+import dev.millrace.connector.ConnectorFailure;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenCustomHashMap;
 import java.util.HashMap;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 final class KeysAhead {
     private static final int LEAST_TO_PRUNE = 1 << 16;
 
+    /** Besides the key's own bytes. */
+    private static final long BYTES_PER_KEY = 80;
+
     /** @param other the key's last in another partition */
     private record Last(
             int partition,
@@ -25,6 +29,7 @@ final class KeysAhead {
             @Nullable Last other) {}
 
     private final List<PartitionFeed> feeds;
+    private final long mostBytes;
     private final Map<byte[], Last> lasts = new Object2ObjectOpenCustomHashMap<>(ByteArrays.HASH_STRATEGY);
 
     /** By partition, the first offset that has not been seen. */
@@ -35,8 +40,10 @@ final class KeysAhead {
 
     private long knownAsOfNanos = Long.MIN_VALUE;
     private int prunesAt = LEAST_TO_PRUNE;
+    private long bytes;
 
-    KeysAhead(List<PartitionFeed> feeds) {
+    KeysAhead(List<PartitionFeed> feeds, long mostBytes) {
+        this.mostBytes = mostBytes;
         this.feeds = feeds;
         seenUpTo = new long[feeds.size()];
     }
@@ -46,16 +53,24 @@ final class KeysAhead {
         for (ConsumerRecord<byte[], byte[]> message : polled) {
             int partition = message.partition();
             if (message.key() != null && message.offset() >= seenUpTo[partition]) {
-                Last others = without(partition, lasts.get(message.key()));
+                Last before = lasts.get(message.key());
+                bytes += before == null ? bytesOf(message.key()) : 0;
+                Last others = without(partition, before);
                 lasts.put(message.key(), new Last(partition, message.offset(), message.timestamp(), others));
             }
         }
         polled.nextOffsets().forEach((partition, next) -> {
             seenUpTo[partition.partition()] = Math.max(seenUpTo[partition.partition()], next.offset());
         });
-        if (lasts.size() >= prunesAt) {
+        if (lasts.size() >= prunesAt || bytes > mostBytes) {
             lasts.values().removeIf(this::areAllPassed);
             prunesAt = Math.max(LEAST_TO_PRUNE, 2 * lasts.size());
+            bytes = lasts.keySet().stream().mapToLong(KeysAhead::bytesOf).sum();
+        }
+        if (bytes > mostBytes) {
+            throw new ConnectorFailure(
+                    "the table's backlog has over " + lasts.size()
+                            + " keys, which is too many to keep in order on this heap. Give it more, as with MILLRACE_OPTS=-Xmx4g");
         }
     }
 
@@ -104,6 +119,10 @@ final class KeysAhead {
             }
         }
         return feeds.get(message.partition());
+    }
+
+    private static long bytesOf(byte[] key) {
+        return BYTES_PER_KEY + key.length;
     }
 
     private boolean haveBeenSeen(Ends ends) {

@@ -156,7 +156,9 @@ final class TopicReader {
     }
 
     private void mergeAfresh() {
-        keysAhead = tombstones != null && feeds.size() > 1 ? new KeysAhead(feeds) : null;
+        keysAhead = tombstones != null && feeds.size() > 1
+                ? new KeysAhead(feeds, Runtime.getRuntime().maxMemory() / 3)
+                : null;
         merge = new Merge(feeds, progress == null ? Merge.Horizon.UNLIMITED : progress, keysAhead);
     }
 

@@ -2,6 +2,7 @@ package dev.millrace.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.millrace.connector.Fields;
 import dev.millrace.records.Column;
@@ -19,6 +20,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import java.util.function.BiFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -89,6 +91,15 @@ class MovedKeysTest {
         }
     }
 
+    @Test
+    void aBacklogWithTooManyKeysSaysWhatToDo() {
+        String keys = IntStream.rangeClosed('A', 'Z')
+                .mapToObj(key -> (char) key + "1")
+                .collect(Collectors.joining(" "));
+
+        assertThatThrownBy(() -> merged(STREAM, true, 3, keys, "k1")).hasMessageContaining("MILLRACE_OPTS=-Xmx");
+    }
+
     private static void assertOrderIsKept(Schema stream, boolean looksAhead, int mostInAFetch, String... texts) {
         assertThat(merged(stream, looksAhead, mostInAFetch, texts))
                 .filteredOn(message -> keyOf(message) == 'k')
@@ -115,7 +126,7 @@ class MovedKeysTest {
             return new ConsumerRecords<>(
                     Map.of(partition, log.subList(from.intValue(), to)), Map.of(partition, new OffsetAndMetadata(to)));
         };
-        KeysAhead ahead = new KeysAhead(feeds);
+        KeysAhead ahead = new KeysAhead(feeds, 2000);
         Merge merge = new Merge(feeds, Merge.Horizon.UNLIMITED, looksAhead ? ahead : null);
         List<Message> passed = new ArrayList<>();
 
