@@ -6,7 +6,7 @@
 
 **Cause.** Each connection subscribed, and in 3.1.1 the broker then queues every retained message. If its queue is shorter, it drops the rest, and any live message until the connector has acknowledged some.
 
-**Fix.** A live message shows that its subscription exists. So in 3.1.1 a connection first reads what has waited, and subscribes only to the filters that have brought none once the broker is drained, or after 5 s.
+**Fix.** A live message shows that its subscription exists. So in 3.1.1 a connection first reads what has waited, and subscribes only to the filters that have brought none once the broker is drained, a loss has been told, or 1 s has passed. A first wait of 5 s let a loss outlast its notice (`b7-mqtt-loss-outlasts-its-notice.py`).
 A shared subscription is always asked for, since Mosquitto keeps its messages through a restart that drops it. So is one that is given beside a topic that it covers, since the message may be that one's.
 
 **Still open.** A filter that has been silent since the last connection is subscribed to again. If the copies overflow the queue, a loss is told, since their ids cannot be told from a live message's. A live one is dropped only if it comes in that instant.
@@ -17,6 +17,6 @@ To a connector of 3.1.1, such a session sends the very packets that an empty one
 
 Messages that were queued while a session had overlapping topics cause such a report too, since Mosquitto uses up an id for each copy that it leaves out.
 
-**Cost.** In 3.1.1, a session that has lost its subscriptions gets them 0.25 s later, or 5 s if another topic is busy.
+**Cost.** In 3.1.1, a session that has lost its subscriptions gets them 0.25 s later, or 1 s if another topic is busy.
 
 **Tests.** `MqttFaultsTest.aSubscriptionThatBringsAMessageIsNotAskedForAgainInTheOldVersion`. `subscribingAgainInTheOldVersionOverflowsNoQueue` is the open case, and `aSessionWithNoSubscriptionGetsOneAndItsLossIsTold` is the one that looks the same.

@@ -165,7 +165,7 @@ class MqttFaultsTest extends MqttFixture {
     }
 
     @Test
-    void anAbsenceIsToldIfTheConnectionBeforeItHadMessagesThatNoBrokerKeeps() throws Exception {
+    void eachAbsenceIsToldAfterAMessageThatNoBrokerKeeps() throws Exception {
         String stream = create("unkept");
         ChildJvm connector = reading(stream, broker.url());
         broker.publishAtQosZero("meters/1", "{}");
@@ -175,7 +175,9 @@ class MqttFaultsTest extends MqttFixture {
             connector.stop();
             connector.start();
             connector.awaitOutput("Reading");
-            assertThat(reasonsOf(stream)).singleElement().asString().contains("QoS 0");
+            assertThat(reasonsOf(stream))
+                    .hasSize(restart + 1)
+                    .allMatch(reason -> reason.toString().contains("QoS 0"));
         }
     }
 

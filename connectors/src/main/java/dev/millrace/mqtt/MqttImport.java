@@ -204,7 +204,8 @@ public final class MqttImport {
         } else if (bookmark.equals(Bookmark.NONE)) {
             bookmark = bookmark.afreshAt(saver.savedAt());
         }
-        saver.store(new Session(link.hadSession() ? last.topics() : "", broker.digest(), bookmark, 0));
+        saver.store(last.with(link.hadSession() ? last.topics() : "", broker.digest())
+                .with(bookmark));
         if (!link.hadSession()) {
             subscriptions.forget();
         } else if (last.topics().equals(topicsDigest)
@@ -212,7 +213,7 @@ public final class MqttImport {
             subscriptions.adopt();
         }
         subscriptions.begin(covered);
-        saver.store(new Session(topicsDigest, broker.digest(), saver.bookmark(), 0));
+        saver.store(saver.session().with(topicsDigest, broker.digest()));
         return new Delivery(link, saver);
     }
 

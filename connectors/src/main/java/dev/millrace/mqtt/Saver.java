@@ -96,22 +96,22 @@ final class Saver implements Delivery.Ledger {
                 fresh.add(new Numbered(message, message.isKeptByBroker() ? number : Long.MAX_VALUE));
             }
         }
-        boolean hasUnkept = session.unkeptAt() > 0
-                || messages.stream().anyMatch(message -> !message.isKeptByBroker() && !message.isRetained());
-        write(fresh, session.with(next).withUnkeptAt(hasUnkept ? savedAt : 0));
+        boolean hasUnkept = messages.stream().anyMatch(message -> !message.isKeptByBroker() && !message.isRetained());
+        write(fresh, session.with(next).connectedAt(savedAt, hasUnkept));
     }
 
     /** Call it for each new connection. */
     void tellOfAbsence() {
-        if (session.unkeptAt() > 0) {
+        if (session.expectsUnkept()) {
             tellOfLoss(
                     "Messages have been coming at QoS 0. Any that were published while the connector was away are lost",
-                    session.unkeptAt() - Link.MOST_SILENT_MS);
+                    session.connectedAt() - Link.MOST_SILENT_MS);
         }
     }
 
     @Override
     public void tellOfLoss(String what) {
+        subscriptions.onLoss();
         tellOfLoss(what, bookmark().completeAt());
     }
 

@@ -2,31 +2,32 @@ package dev.millrace.mqtt;
 
 import java.nio.charset.StandardCharsets;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 
 /**
  * What a stream remembers of a session.
  *
- * <pre>position = topics "/" a random name for the last write "/" broker "/" bookmark "/" unkeptAt</pre>
+ * <pre>position = topics "/" a random name for the last write "/" broker "/" bookmark "/" unkeptAt "/" connectedAt</pre>
  *
  * Release 0.4.0 wrote the first two, and reads only the first.
  *
  * @param topics a digest of those that were last subscribed to, or "" if no session is known to exist
  * @param broker a digest of its address, or "" if none has been reached
- * @param unkeptAt if the last connection has had a live message of QoS 0, the cluster's time just before its last save. Otherwise 0
+ * @param unkeptAt by the cluster's clock, when it last had a live message of QoS 0, or 0
+ * @param connectedAt by that clock, just before its last save
  */
-record Session(String topics, String broker, Bookmark bookmark, long unkeptAt) {
+record Session(String topics, String broker, Bookmark bookmark, long unkeptAt, long connectedAt) {
+    /** A device that publishes once a day is still expected. */
+    private static final long EXPECTED_FOR_MS = TimeUnit.HOURS.toMillis(26);
+
     /** Every broker takes a client id of 23 letters and digits. */
     private static final int DIGEST_CHARS = 15;
 
     static Session parse(String position) {
         String[] parts = position.split("/", -1);
         return parts.length < 4
-                ? new Session(parts[0], "", Bookmark.NONE, 0)
-                : new Session(
-                        parts[0],
-                        parts[2],
-                        Bookmark.parse(parts[3]),
-                        parts.length > 4 && parts[4].matches("\\d{1,18}") ? Long.parseLong(parts[4]) : 0);
+                ? new Session(parts[0], "", Bookmark.NONE, 0, 0)
+                : new Session(parts[0], parts[2], Bookmark.parse(parts[3]), timeIn(parts, 4), timeIn(parts, 5));
     }
 
     static String digestOf(String text) {
@@ -37,15 +38,34 @@ record Session(String topics, String broker, Bookmark bookmark, long unkeptAt) {
     }
 
     Session with(Bookmark next) {
-        return new Session(topics, broker, next, unkeptAt);
+        return new Session(topics, broker, next, unkeptAt, connectedAt);
     }
 
-    Session withUnkeptAt(long time) {
-        return new Session(topics, broker, bookmark, time);
+    Session with(String newTopics, String newBroker) {
+        return new Session(newTopics, newBroker, bookmark, unkeptAt, connectedAt);
+    }
+
+    Session connectedAt(long time, boolean hasUnkept) {
+        return new Session(topics, broker, bookmark, hasUnkept ? time : unkeptAt, time);
+    }
+
+    boolean expectsUnkept() {
+        return unkeptAt > 0 && connectedAt - unkeptAt < EXPECTED_FOR_MS;
+    }
+
+    private static long timeIn(String[] parts, int at) {
+        return parts.length > at && parts[at].matches("\\d{1,18}") ? Long.parseLong(parts[at]) : 0;
     }
 
     /** It differs each time. */
     String newPosition() {
-        return String.join("/", topics, UUID.randomUUID().toString(), broker, bookmark.text(), Long.toString(unkeptAt));
+        return String.join(
+                "/",
+                topics,
+                UUID.randomUUID().toString(),
+                broker,
+                bookmark.text(),
+                Long.toString(unkeptAt),
+                Long.toString(connectedAt));
     }
 }

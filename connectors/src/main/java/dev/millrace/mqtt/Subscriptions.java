@@ -39,7 +39,7 @@ final class Subscriptions {
     private static final String ENDED = "ENDED ";
 
     /** Other topics may keep the broker from ever being drained. */
-    private static final long MOST_PROOF_NANOS = TimeUnit.SECONDS.toNanos(5);
+    private static final long MOST_PROOF_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private static final class Entry {
         final Source source;
@@ -97,6 +97,7 @@ final class Subscriptions {
     private @Nullable List<CompletableFuture<Boolean>> ends;
 
     private long beganAtNanos;
+    private boolean hasHadLoss;
 
     /** Reads what the stream remembers. */
     Subscriptions(Target target, String clientId, List<String> topics) {
@@ -157,6 +158,11 @@ final class Subscriptions {
         return entry != null && entry.wasGranted();
     }
 
+    /** A subscription may have been lost too, and the loss must end within its notice. */
+    void onLoss() {
+        hasHadLoss = true;
+    }
+
     /** The broker has no session. */
     void forget() {
         bySource.values().stream().filter(entry -> entry.stage != Stage.NONE).forEach(entry -> entry.store(Stage.NONE));
@@ -188,7 +194,7 @@ final class Subscriptions {
      * @return whether the session is known to have just the subscriptions that it should
      */
     boolean advance(Link link, boolean isDrained) {
-        boolean awaitsProof = !isDrained && System.nanoTime() - beganAtNanos < MOST_PROOF_NANOS;
+        boolean awaitsProof = !isDrained && !hasHadLoss && System.nanoTime() - beganAtNanos < MOST_PROOF_NANOS;
         boolean isKnown = true;
         boolean mayEnd = true;
         for (Entry entry : bySource.values()) {
