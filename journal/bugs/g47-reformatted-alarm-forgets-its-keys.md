@@ -6,6 +6,6 @@
 
 **Cause.** A column with no alias is named by its expression's text, and a replacement must give the same names.
 
-**Fix.** In a replacement, such a column keeps the running alarm's name if only layout or case differs. Subscribers so keep the field that they read. An alias still counts as it is written.
+**Fix.** In a replacement, such a column keeps the running alarm's name if only layout or case differs. So does a subquery's, which the first fix missed. Subscribers so keep the field that they read. An alias still counts as it is written.
 
 **Test.** `RulesAsCodeTest.anAlarmThatWasReformattedKeepsItsKeysAtItsNextEdit`.

@@ -204,6 +204,24 @@ class RulesAsCodeTest {
                 .contains("afresh");
     }
 
+    @Test
+    void soDoesOneWhoseSubqueryWas() {
+        String alarm = "CREATE ALARM a ON (SELECT id, AVG(k) AS mean, count(*)" + SECONDS
+                + "GROUP BY window_end, id) PER id RAISE WHEN mean > ";
+        apply("", alarm + 1);
+
+        assertThat(apply("", alarm.replace("count", "COUNT") + 2)).startsWith("changed alarm a");
+    }
+
+    @Test
+    void anAlarmThatNamesAcceptedAtGetsAThresholdTogetherWithANewColumn() {
+        String alarm = "CREATE ALARM a ON r RAISE WHEN accepted_at - ts > ";
+        apply("", "CREATE STREAM r (ts TIMESTAMP);" + alarm + 1);
+
+        assertThat(apply("", "CREATE STREAM r (ts TIMESTAMP, k INT);" + alarm + 2))
+                .contains("changed alarm a");
+    }
+
     /** Each changes what the other leaves alone, and is too long for one tick. */
     @ParameterizedTest
     @ValueSource(ints = {0, 40, 90})

@@ -3,6 +3,7 @@ package dev.millrace.sql;
 import dev.millrace.records.Name;
 import dev.millrace.records.Schema;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +45,7 @@ public interface Cohorts {
     }
 
     /** The stream that a running query reads, and by key, the streams that it or its subqueries read, as they were when it began. */
-    record Inputs(Name stream, Map<String, Schema> schemas) {}
+    record Inputs(Name stream, Map<String, Schema> schemas, Set<String> subqueryColumns) {}
 
     /** Null unless it is an alarm that is running on a derived stream, or on one that has gained columns. */
     default @Nullable Inputs inputsOfRunning(Name query) {

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -144,9 +145,11 @@ final class Known implements Cohorts {
     public int levelOfRunning(Name alarm) {
         boolean isOlder = level >= EIGHTH
                 && catalog.lives(alarm).stream()
-                        .anyMatch(
-                                life -> !life.isDropped() && life.registration().startsAt() <= eighthBeganAt);
-        return isOlder && ofRunning(alarm) != null ? EIGHTH - 1 : level;
+                        .anyMatch(life -> !life.isDropped()
+                                && !stopped.contains(life.id())
+                                && life.registration().startsAt() <= eighthBeganAt);
+        readCohorts |= isOlder;
+        return isOlder ? EIGHTH - 1 : level;
     }
 
     @Override
@@ -170,17 +173,22 @@ final class Known implements Cohorts {
             return null;
         }
         Map<String, Schema> schemas = new HashMap<>();
-        addSchemasUnder(newest.registration(), new HashSet<>(), schemas);
+        Set<String> names = new TreeSet<>();
+        addInputsOf(newest, new HashSet<>(), schemas, names);
         String key = keysById.get(newest.registration().streamId());
-        if (key != null && (level < EIGHTH || Objects.equals(schemas.get(key), streams.get(key)))) {
+        if (key != null && level < EIGHTH) {
             return null;
         }
-        readCohorts = true;
+        readCohorts |= key != null && !Objects.equals(schemas.get(key), streams.get(key));
         Name stream = key == null ? derivedStreamOf(newest) : new Name(key, true);
-        return stream == null ? null : new Inputs(stream, schemas);
+        return stream == null ? null : new Inputs(stream, schemas, names);
     }
 
-    private void addSchemasUnder(RegisteredQuery query, Set<Integer> searched, Map<String, Schema> schemas) {
+    private void addInputsOf(QueryInfo reader, Set<Integer> searched, Map<String, Schema> schemas, Set<String> names) {
+        RegisteredQuery query = reader.registration();
+        if (reader.name().isInternal()) {
+            names.addAll(reader.columnNames());
+        }
         int streamId = query.streamId();
         String key = keysById.get(streamId);
         if (key != null) {
@@ -191,7 +199,7 @@ final class Known implements Cohorts {
                     .flatMap(derivation -> derivation.inputs().stream())
                     .filter(input -> input.query().isInternal())
                     .flatMap(input -> Stream.ofNullable(newestOf(input.query())))
-                    .forEach(subquery -> addSchemasUnder(subquery.registration(), searched, schemas));
+                    .forEach(subquery -> addInputsOf(subquery, searched, schemas, names));
         }
     }
 

@@ -127,6 +127,7 @@ class FunctionsTest {
             to_timestamp(1.0004) - to_timestamp(0) > INTERVAL '1 second' * 1.0003 => true
             to_timestamp(0) - INTERVAL '1 second' * 0.0004 < to_timestamp(0) => true
             to_timestamp(0) + INTERVAL '1 second' * abs(1.001) = to_timestamp(1.001) => true
+            to_timestamp(0.0004)::timestamptz(3) = to_timestamp(0) => true
             trunc(0.29, 2) = 0.29 AND trunc(-1299, -2) = -1200           => true
             log(2, 8) = 3 AND log(10, 1000) = 3                          => true
             substring('x&channel_id=7&y' FROM 'channel_id=([^&]*)')      => 7

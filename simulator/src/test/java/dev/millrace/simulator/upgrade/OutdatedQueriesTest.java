@@ -47,6 +47,7 @@ final class OutdatedQueriesTest {
         String alarms = """
                 CREATE OR REPLACE ALARM dark ON RAISED(off) RAISE WHEN COUNT(*) >= @;
                 CREATE OR REPLACE ALARM theft ON TUMBLE(volts, ts, INTERVAL '1' SECOND) PER m RAISE WHEN INCREASE(v) >= @ REPORT MAX_BY(m, v) AS worst;
+                CREATE OR REPLACE ALARM fresh ON volts WHERE TO_TIMESTAMP(v / 7.0) > ts RAISE WHEN v >= @;
                 CREATE OR REPLACE ALARM often ON TUMBLE(off, accepted_at, INTERVAL '1' SECOND) RAISE WHEN COUNT(*) >= @""";
         site.sql(
                 Site.ADMIN,

@@ -201,8 +201,13 @@ final class ExpressionBinder extends SqlBaseVisitor<Expr> {
         Expr value = toTime ? session.beforeCast(written, TypeNames.flavourOf(type), type.start) : written;
         Expr cast = TypeNames.cast(value, type);
         Expr shown = cast.type() == ColumnType.VARCHAR ? flavours.toShow(value, type.start) : value;
-        return flavours.cast(
+        Expr typed = flavours.cast(
                 TypeNames.flavourOf(type), value, shown.equals(value) ? cast : TypeNames.cast(shown, type));
+        return typed instanceof Expr.Call
+                        && type.size != null
+                        && type.size.getText().matches("0*3")
+                ? flavours.castToMillis(typed)
+                : typed;
     }
 
     @Override

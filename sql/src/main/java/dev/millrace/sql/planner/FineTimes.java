@@ -23,6 +23,7 @@ final class FineTimes {
     /** The calls of ROUND that make intervals whole. */
     private final Set<Expr> roundings = Collections.newSetFromMap(new IdentityHashMap<>(0));
 
+    private final Set<Expr> castToMillis = Collections.newSetFromMap(new IdentityHashMap<>(0));
     private final Microseconds microseconds;
     private boolean roundsComputed;
 
@@ -31,6 +32,7 @@ final class FineTimes {
         microseconds = new Microseconds(
                 this::knownMicrosOf,
                 value -> !isExact
+                        || castToMillis.contains(value)
                         || (roundsComputed
                                 && (Scalar.calledBy(value) == Scalar.TO_TIMESTAMP || scaledIn(value) != null)));
     }
@@ -49,8 +51,16 @@ final class FineTimes {
         return time;
     }
 
-    /** For a constant that stands for another. */
+    /** The statement has asked for it to be rounded. */
+    void onCastToMillis(Expr time) {
+        castToMillis.add(time);
+    }
+
+    /** For an expression that stands for another. */
     Expr like(Expr original, Expr copy) {
+        if (castToMillis.contains(original)) {
+            castToMillis.add(copy);
+        }
         if (roundedDown.containsKey(original)) {
             roundedDown.put(copy, roundedDown.get(original));
         }

@@ -104,6 +104,14 @@ final class Flavours {
         return as(flavour == Flavour.LOCAL && of(value) == Flavour.SHIFTED ? Flavour.SHIFTED : flavour, typed);
     }
 
+    /** For a computed value that has been cast to a precision of 3. */
+    Expr castToMillis(Expr value) {
+        Expr copy = copyOf(value);
+        byExpr.put(copy, of(value));
+        fine.onCastToMillis(copy);
+        return copy;
+    }
+
     /** For a column, before anything has been made of it. */
     void note(Flavour flavour, Expr column) {
         byExpr.put(column, flavour);
@@ -359,7 +367,7 @@ final class Flavours {
 
     private Expr copyOf(Expr expr) {
         if (expr instanceof Expr.Call call) {
-            return new Expr.Call(call.operator(), call.operands(), call.type());
+            return fine.like(expr, new Expr.Call(call.operator(), call.operands(), call.type()));
         } else if (expr instanceof Expr.Input input) {
             return new Expr.Input(input.index(), input.type());
         } else if (expr instanceof Expr.LongLiteral integer) {

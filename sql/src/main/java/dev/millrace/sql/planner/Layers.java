@@ -37,6 +37,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.antlr.v4.runtime.Token;
 import org.jspecify.annotations.Nullable;
@@ -102,6 +103,8 @@ final class Layers {
     private final PlanBudget budget;
     private final Map<String, Integer> depthsBySubquery = new HashMap<>();
 
+    private UnaryOperator<String> spelling = UnaryOperator.identity();
+
     /** What the WITH clauses in force name. */
     private Map<String, List<Branch>> named = Map.of();
 
@@ -121,6 +124,12 @@ final class Layers {
         this.retentionMs = Math.max(retentionMs, LEAST_SUBQUERY_RETENTION_MS);
         this.budget = budget;
         budget.limitLevel(level);
+    }
+
+    /** Its subqueries' columns get the names that this gives for theirs. */
+    Layers respelling(UnaryOperator<String> names) {
+        spelling = names;
+        return this;
     }
 
     Planned plan(SelectsContext selects) {
@@ -314,7 +323,13 @@ final class Layers {
         return branches;
     }
 
-    private Branch subquery(Planned planned, Token place) {
+    private Branch subquery(Planned written, Token place) {
+        Planned planned = new Planned(
+                written.origin,
+                written.tables,
+                written.plan,
+                written.columnNames.stream().map(spelling).toList(),
+                written.flavours);
         if (planned.plan() instanceof QueryPlan.Latest) {
             throw SqlErrors.bad(place, QueryPlan.Latest.GIVES_NO_RESULTS);
         }

@@ -40,6 +40,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
 import org.antlr.v4.runtime.tree.TerminalNode;
@@ -48,6 +49,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Plans one request's statements in order, each seeing the streams as earlier ones leave them. */
 public final class RequestPlanner {
+    /** Plans one statement on these streams, with its subqueries' columns so respelt. */
+    private interface Planner {
+        Statement.CreateQuery plan(Streams streams, UnaryOperator<String> spelling);
+    }
+
     private final Streams streams;
     private final Function<Name, @Nullable ResultSchema> existingQueries;
     private final Map<String, Supplier<@Nullable ResultSchema>> resultsByKey = new HashMap<>();
@@ -247,16 +253,17 @@ public final class RequestPlanner {
                 replaces && statement instanceof CreateAlarmContext && !droppedKeys.contains(name.key());
         Statement.CreateQuery query;
         try {
-            Function<Streams, Statement.CreateQuery> planner = given -> body.apply(new Layers(
-                            given,
-                            name,
-                            this::resultsOf,
-                            retentionMs,
-                            cohortOf(name, statement, replaces),
-                            replacesAlarm ? cohorts.levelOfRunning(name) : cohorts.level(),
-                            budget))
+            Planner planner = (given, spelling) -> body.apply(new Layers(
+                                    given,
+                                    name,
+                                    this::resultsOf,
+                                    retentionMs,
+                                    cohortOf(name, statement, replaces),
+                                    replacesAlarm ? cohorts.levelOfRunning(name) : cohorts.level(),
+                                    budget)
+                            .respelling(spelling))
                     .as(name, statement.start.getLine(), text, retentionMs, replaces);
-            query = planner.apply(streams);
+            query = planner.plan(streams, UnaryOperator.identity());
             if (replacesAlarm) {
                 query = onRunningInputs(query, statement, planner);
             }
@@ -290,18 +297,19 @@ public final class RequestPlanner {
      * replacement is planned on the columns that it began with, if those will do.
      */
     private Statement.CreateQuery onRunningInputs(
-            Statement.CreateQuery alarm,
-            ParserRuleContext statement,
-            Function<Streams, Statement.CreateQuery> planner) {
+            Statement.CreateQuery alarm, ParserRuleContext statement, Planner planner) {
         Cohorts.Inputs running = cohorts.inputsOfRunning(alarm.name());
         if (running == null
-                || (alarm.derived() != null && running.stream().equals(alarm.stream()))
+                || (alarm.derived() == null
+                        ? running.schemas().containsValue(alarm.schema())
+                        : running.stream().equals(alarm.stream()))
                 || hasDistinctStar(statement)) {
             return alarm;
         }
         try {
             budget.startStatement();
-            Statement.CreateQuery asBefore = planner.apply(streams.with(running.schemas()));
+            Statement.CreateQuery asBefore = planner.plan(
+                    streams.with(running.schemas()), name -> respelt(name, running.subqueryColumns(), alarm));
             return asBefore.stream().key().equals(running.stream().key())
                             && asBefore.columnNames().equals(alarm.columnNames())
                     ? asBefore.withoutSubqueries()
@@ -318,15 +326,25 @@ public final class RequestPlanner {
         for (int at = 0;
                 running != null && at < Math.min(names.size(), running.columns().size());
                 at++) {
-            String name = names.get(at);
-            String earlier = running.columns().get(at).name().written();
-            boolean isOfExpression = !name.codePoints().allMatch(Character::isUnicodeIdentifierPart)
-                    && !alarm.text().contains(new Name(name, true).sql());
-            if (isOfExpression && Rule.haveSameWords(name, earlier)) {
-                names.set(at, earlier);
-            }
+            names.set(
+                    at,
+                    respelt(
+                            names.get(at),
+                            Set.of(running.columns().get(at).name().written()),
+                            alarm));
         }
         return alarm.withColumnNames(List.copyOf(names));
+    }
+
+    private static String respelt(String name, Set<String> earlier, Statement.CreateQuery alarm) {
+        boolean isOfExpression = !name.codePoints().allMatch(Character::isUnicodeIdentifierPart)
+                && !alarm.text().contains(new Name(name, true).sql());
+        return isOfExpression && !earlier.contains(name)
+                ? earlier.stream()
+                        .filter(each -> Rule.haveSameWords(name, each))
+                        .findFirst()
+                        .orElse(name)
+                : name;
     }
 
     /** Its rows may then depend on columns that it does not name. */
