@@ -88,24 +88,30 @@ public final class LateSource {
             return rows;
         }
         QueryPlan plan = heir.registration().plan();
-        boolean wereTold = view.catalog().rememberedLives(heir.name()).stream()
-                .filter(life -> life.id() < heir.id())
-                .max(Comparator.comparingLong(QueryInfo::id))
-                .filter(before -> hasToldFor(before, heir, view))
-                .isPresent();
-        return wereTold || earlier.to() <= Spread.reachBackThrough(plan, heir.givesEndsAfter())
+        return wereToldBefore(heir, heir, view) || earlier.to() <= Spread.reachBackThrough(plan, heir.givesEndsAfter())
                 ? rows
                 : rows.plus(earlier);
     }
 
-    /** Whether this query's subscribers have had all that the heir left out while it gathered, from the twin of the definition before it. */
+    /** Whether this query's subscribers have had all that the heir left out while it gathered, from the twins of the definitions before this one. */
+    private boolean wereToldBefore(QueryInfo next, QueryInfo heir, ClusterView view) {
+        boolean goesFurther = heir.givesAfter() > view.rulesChangedAt(Edition.EIGHTH);
+        return view.catalog().rememberedLives(heir.name()).stream()
+                .filter(life -> life.id() < next.id())
+                .max(Comparator.comparingLong(QueryInfo::id))
+                .filter(before -> hasToldFor(before, heir, view))
+                .filter(before -> before.givesAfter() <= heir.registration().startsAt()
+                        || (goesFurther && before.registration().takesOver() && wereToldBefore(before, heir, view)))
+                .isPresent();
+    }
+
+    /** The same for one of them, and the time in which it was in force. */
     private boolean hasToldFor(QueryInfo before, QueryInfo heir, ClusterView view) {
         boolean isFollowed = layers.size() == 1 || layers.stream().anyMatch(layer -> layer.query.id() == before.id());
         // Whoever subscribed before a backfill was told only of the earlier rows that the old windows lack.
         boolean looksFurtherBack = heir.sizeMs() > before.sizeMs() && Lives.createdAt(heir, view) > heir.startsAt();
         return isFollowed
                 && !looksFurtherBack
-                && before.givesAfter() <= heir.registration().startsAt()
                 && before.registration().streamId() == heir.registration().streamId()
                 && view.catalog().stop(before.id()) == null
                 && leaveOutAlike(

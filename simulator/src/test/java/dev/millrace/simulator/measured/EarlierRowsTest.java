@@ -229,6 +229,21 @@ final class EarlierRowsTest {
     }
 
     @Test
+    void butNotAgainOfThoseThatTheDefinitionBeforeThatToldOf() {
+        desk.sql(count("r", SLIDING));
+        desk.world.runFor(70_000);
+        leaveOut(T + 2_000);
+        for (int seconds : new int[] {59, 60}) {
+            desk.sql(count("r WITH (backfill = '" + seconds + " seconds')", SLIDING).replace("AS n", "+ " + seconds + " AS n"));
+            desk.world.runFor(15_000);
+        }
+        advanceTo(T + 16_000);
+
+        assertThat(desk.view(0).catalog().findLives("r")).hasSize(3);
+        assertThat(desk.notices("r")).singleElement().matches(notice -> notice.count() == 1);
+    }
+
+    @Test
     void aNewReaderOfAReplacementIsToldOfThoseThatTheOldDefinitionToldOf() {
         desk.sql(count("under", SLIDING));
         desk.send(T + 7_000);
