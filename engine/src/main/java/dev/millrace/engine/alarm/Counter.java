@@ -68,6 +68,7 @@ final class Counter {
     private boolean hasLeapt;
 
     private Move move = Move.RISE;
+    private boolean hasJumped;
 
     /** For the reading that it is taking. It is NaN if {@link #DIP} applies. */
     private double deepestDip = Double.NaN;
@@ -125,6 +126,11 @@ final class Counter {
 
     Move move() {
         return move;
+    }
+
+    /** For a plan that keeps no {@link CounterCheck}: whether the last reading neither fell nor jumped. */
+    boolean roseAsUsual() {
+        return move == Move.RISE && !hasJumped;
     }
 
     double largestStep() {
@@ -194,6 +200,7 @@ final class Counter {
             return false;
         }
         move = Move.RISE;
+        hasJumped = largestStep > 0 && step > CounterCheck.JUMP * largestStep;
         base = peak;
         peak = reading;
 

@@ -12,7 +12,7 @@ import dev.millrace.records.wire.ByteWriter;
  */
 final class CounterCheck {
     /** A rise of over so many times the largest before it, in as long, may be a misread digit or another meter. */
-    private static final double JUMP = 100;
+    static final double JUMP = 100;
 
     /** Before the eighth edition, once a counter had stood still, a jump also had to be this share of its reading. */
     private static final double JUMP_AFTER_REST = 0.1;

@@ -91,6 +91,11 @@ class Lookbacks extends KeptByKey {
         return since < 0 ? stamp < newKeysFrom : since < wholeFrom;
     }
 
+    /** Before the eighth edition, a plan with no {@link CounterCheck} marked only the steps that it could not know. */
+    final boolean isUnusual(Counter counter, long end) {
+        return !counter.roseAsUsual() && doubts.followsEighth(end);
+    }
+
     final Counter counterOf(ColumnVector values) {
         return values.type == ColumnType.DOUBLE ? doubles : integers;
     }
@@ -119,7 +124,7 @@ class Lookbacks extends KeptByKey {
             counter.begin(values, position);
         } else {
             boolean hadOnlyZeros = counter.hasOnlyZeros();
-            markIf(!counter.take(values, position, row));
+            markIf(!counter.take(values, position, row) || isUnusual(counter, grid.firstEndAfter(stamp)));
             markIf(hadOnlyZeros && !counter.hasOnlyZeros() && stamp < newKeysFrom);
         }
         counter.write(next);

@@ -231,6 +231,7 @@ final class Steps extends Lookbacks {
             // A key that may have had records before the query is less likely to be a new meter than to have dropped
             // out.
             hasCause = bare != null && step == Step.SMALL && mayLackPast(-1, stamp);
+            hasCause |= isUnusual(counter, readings.end());
         } else {
             counter.read(in);
             check.read(in);

@@ -234,7 +234,8 @@ final class EarlierRowsTest {
         desk.world.runFor(70_000);
         leaveOut(T + 2_000);
         for (int seconds : new int[] {59, 60}) {
-            desk.sql(count("r WITH (backfill = '" + seconds + " seconds')", SLIDING).replace("AS n", "+ " + seconds + " AS n"));
+            desk.sql(count("r WITH (backfill = '" + seconds + " seconds')", SLIDING)
+                    .replace("AS n", "+ " + seconds + " AS n"));
             desk.world.runFor(15_000);
         }
         advanceTo(T + 16_000);
