@@ -17,7 +17,6 @@ public final class FreePorts {
     private static final int FIRST = 10_000;
 
     private static final int END = 20_000;
-    private static final int TRIES = 100;
 
     /** Guarded by the class. It starts at random, so that processes seldom meet. */
     private static int next = ThreadLocalRandom.current().nextInt(FIRST, END);
@@ -33,7 +32,7 @@ public final class FreePorts {
      * @throws StartFailure if there are none
      */
     public static synchronized int inARow(int count) {
-        for (int tries = 0; tries < TRIES; tries++) {
+        for (int tries = 0; tries < (END - FIRST) / count; tries++) {
             int first = next + count <= END ? next : FIRST;
             next = first + count;
             if (IntStream.range(first, first + count)

@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.net.BindException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
+import java.net.SocketException;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class FreePortsTest {
@@ -27,5 +30,23 @@ class FreePortsTest {
 
         assertThatThrownBy(() -> new DatagramSocket(port, InetAddress.getLoopbackAddress()).close())
                 .isInstanceOf(BindException.class);
+    }
+
+    @Test
+    void itPassesALongRunThatAnotherProcessHasClaimed() {
+        int first = FreePorts.inARow(1);
+        List<DatagramSocket> claims = new ArrayList<>();
+        for (int port = first + 1; port <= first + 200; port++) {
+            try {
+                claims.add(new DatagramSocket(port, InetAddress.getLoopbackAddress()));
+            } catch (SocketException claimed) {
+                // That serves as well.
+            }
+        }
+        try {
+            assertThat(claims).map(DatagramSocket::getLocalPort).doesNotContain(FreePorts.inARow(1));
+        } finally {
+            claims.forEach(DatagramSocket::close);
+        }
     }
 }
