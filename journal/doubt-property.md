@@ -28,4 +28,4 @@ Built against 71131938, the test fails 26 of its 36 seeds. These are the first f
 
 ## On 0.5.0
 
-It found [A20](bugs/a20-raised-count-is-wrong-after-its-notice.md) and [A21](bugs/a21-notes-of-run-reach-too-little.md).
+It found [A20](bugs/a20-raised-count-is-wrong-after-its-notice.md) and [A21](bugs/a21-notes-of-run-reach-too-little.md). After those fixes, about 400 further seeds showed no fault of the product.
