@@ -15,7 +15,7 @@ The first fix for a rename passed its test and failed the script, since a starti
 Taking the times of the folders above for a sign was tried, and undone. `rsync -a` of an unrelated file gave every query `lost` lines, and any new file hid a true rename.
 Giving the witness a new name each second would have been simpler. But a copy of a running node could then miss it altogether, and would show less than before.
 
-**Still open, and why no fix is possible.** An original may be out of reach while its copy runs: on a volume that is not mounted, on another host, moved elsewhere, or as a snapshot. One that 0.4.0 last used has no note, so its copy cannot find it. Take two histories. In one, all voters stop for a day. In the other, they run on copies for that day, and then go back.
+**Still open, and why no fix is possible.** An original may be out of reach while its copy runs: on a volume that is not mounted, on another host, moved elsewhere whole or in parts, or as a snapshot. One that 0.4.0 last used has no note, so its copy cannot find it. Nor can an original find a copy that has been renamed. Take two histories. In one, all voters stop for a day. In the other, they run on copies for that day, and then go back.
 At the next start, every byte and time that any node can read is the same in both. So a rule that tells of a loss in the second also tells of one after each power cut, and marks every query.
 
 | Other way | Why not |

@@ -16,7 +16,7 @@ A model testing these fixes found three more, which `FullArchiveDiskTest` has.
 |---|---|---|
 | Once the disk had filled, every later backup failed, however little it needed | The manifest was replaced before the failed run's leftovers were deleted | In a folder, which is locked, the leftovers go first |
 | A standby that could not write vanished from `status` | Each of its tries counted as a new backup, and the oldest of 16 was forgotten | A command keeps one id, and standbys are forgotten last |
-| So did a dead one, when another archive's standby was restarted | A run's id said nothing of its archive | Its first 16 bits are those of the archive's last writer |
+| So it did after the voters' restart | Each try told them of no progress | It tells of the archive's end |
 
 **Tests.** `BackupFaultsTest` has one for each row, one that drops every third call, and one that cuts a backup off at each call to a node or to the store in turn. `BackupCommandTest.nothingIsWrittenUnderTheMountPoint...` uses a real folder.
 

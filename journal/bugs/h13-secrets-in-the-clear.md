@@ -15,6 +15,8 @@
 | Fetch the state again after each such command | On a slow link, a script that repeats its definitions would keep any backup from finishing |
 | Encrypt the whole archive | A lost key would then lose all the data |
 
+A model then found that once the key was lost, later backups kept secrets that nothing could open, and said nothing. Each run now tries its key on the archived state, and copies the state again if that fails.
+
 **Still open: data folders.** A node must start unattended, and all of its state is in its folder, so a key would lie beside what it locks. A secure cluster's nodes share no secret but in that state, and their certificates can be replaced.
 Only its owner can read a folder. `AccessTest.noFileHoldsASinksSecretInTheClear` is marked.
 

@@ -8,7 +8,8 @@
 | A node woke from a pause, and sent an old raise (`paused-node-pages-for-cleared-keys.py`) | It trusted its own view | A post needs a tick that was asked for within 250 ms, and its body is withheld if the process has stood still since |
 | A key that was shelved and cleared went on firing (`shelved-and-cleared-key-keeps-firing.py`) | A refresh resolved only keys that were raised | It also resolves each key that is shelved, or that this node has fired, if that is not raised |
 
-On starved cores, one pause of 28 still fell between that check and the write. The check now comes just before the body's last byte.
+On starved cores, one pause of 28 still fell between that check and the write. Moving the check to the body's last byte did not help, since the JDK's asynchronous client passes that on to another thread.
+Now one thread checks and writes. With posts in a loop, that let through none of 480 pauses, where the other let through 2. It costs a thread for each post under way.
 
 No check can stop a post that is already on its way. So the log keeps the cursor at each failed post and each change of node, for as long as an alert from then could fire. Meanwhile each refresh reads the clears since
 from the stored results, and resolves those keys again.

@@ -4,9 +4,9 @@
 
 **How it showed.** A receiver answered 204 with `Content-Length: 2`. The sink sent its first post again and again, and said that the receiver did not speak HTTP.
 
-**Cause.** The JDK's client fails such an exchange before it shows the status to any handler.
+**Cause.** The JDK's asynchronous client fails such an exchange before it shows the status to any handler.
 
-**Fix.** That one failure counts as the 204 that it is. It can be told only by its message, so the test would catch a JDK that changes it.
+**Fix.** At first that failure was told by its message, and counted as a 204. Sinks now use the blocking client, for [N3](n3-cleared-keys-go-on-firing.md), and that takes such an answer.
 
 **Test.** `HttpReceiversTest`.
 

@@ -104,7 +104,7 @@ export class AlarmActions {
     }
     this.draw();
     if (this.#dialog.open) {
-      act(ACTIONS[this.#asked.title], this.#asked.entry);
+      act(ACTIONS[this.#asked.title], this.#asked.entry).then(() => this.#alarms.readAgain());
     }
   }
 

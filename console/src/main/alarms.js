@@ -98,10 +98,15 @@ export class Alarms {
     } else if (!this.#feed) {
       this.#feed = new Feed(this.#cluster, this);
     } else if (version !== this.#version || this.#lacksRows() || this.#lacksShelves()) {
-      this.#cursors = null;
-      this.#feed.reconnect();
+      this.readAgain();
     }
     this.#version = version;
+  }
+
+  /** On windows, only a new reading shows an order's effect before the window ends. */
+  readAgain() {
+    this.#cursors = null;
+    this.#feed?.reconnect();
   }
 
   close() {

@@ -4,7 +4,6 @@ import dev.millrace.cluster.backup.Inventory;
 import dev.millrace.cluster.backup.Stock;
 import dev.millrace.cluster.backup.Unit;
 import dev.millrace.cluster.control.BackupProgress;
-import dev.millrace.cluster.control.Backups;
 import dev.millrace.cluster.control.CutHolds;
 import dev.millrace.cluster.ticks.Head;
 import dev.millrace.records.ErrorCode;
@@ -82,12 +81,7 @@ public final class Archiver {
         this.line = line;
         asker = new Asker(line, patienceMs);
         Manifest seen = mayBegin ? Manifest.unlessEmpty(store) : Manifest.stillIn(store);
-        source = new Source(
-                line,
-                asker,
-                nodes,
-                seen == null ? 0 : seen.clusterId(),
-                seen == null ? runId : Backups.idAfter(seen.writer(), runId));
+        source = new Source(line, asker, nodes, seen == null ? 0 : seen.clusterId(), runId);
         Head end = seen == null ? null : seen.end();
         if (!mayBegin && end != null) {
             // It is a standby that begins again after a failure.
@@ -104,12 +98,8 @@ public final class Archiver {
             throw ArchiveReader.refusal(store, "is of another cluster, and was left as it is");
         }
         // Blobs are named for their writer, so each needs an id of its own.
-        archive = new ArchiveWriter(
-                store,
-                found,
-                found == null
-                        ? runId
-                        : Backups.idAfter(found.writer(), HashCommon.murmurHash3(runId + found.writer())));
+        archive =
+                new ArchiveWriter(store, found, found == null ? runId : HashCommon.murmurHash3(runId + found.writer()));
         copier = new UnitCopier(source, asker, archive, () -> omissions++);
         state = new StateCopier(source, asker, copier, archive, locker);
         log = new LogCopier(source, archive, () -> omissions++);

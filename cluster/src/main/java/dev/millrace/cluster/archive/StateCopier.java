@@ -57,6 +57,12 @@ final class StateCopier {
                 copy = unit;
             }
         });
+        if (copy != null
+                && !SinkSecrets.targetsIn(SealedFile.contentOf(fileOf(Stream.of(copy), archive.blobs())))
+                        .allMatch(target -> locker.unlock(target).isPresent())) {
+            // The key has been lost, or there was none.
+            copy = null;
+        }
     }
 
     /** Takes stock, and brings the state to exactly that tick. */

@@ -13,7 +13,6 @@ public final class Backups {
     public static final long SILENT_AFTER_MS = 15_000;
 
     private static final int MOST = 16;
-    private static final long ARCHIVE_BITS = -1L << 48;
 
     public record Heard(BackupProgress progress, long firstAtMs, long atMs) {}
 
@@ -25,26 +24,15 @@ public final class Backups {
         this.clock = clock;
     }
 
-    /** The id for a run on the archive that an earlier one wrote. Its first bits are that one's, and so stand for the archive. */
-    public static long idAfter(long earlierId, long random) {
-        return (earlierId & ARCHIVE_BITS) | (random & ~ARCHIVE_BITS);
-    }
-
-    /**
-     * Each run of the command has a new id, so it takes the place of those of its kind that were last heard before it began, once they count
-     * as silent. A standby does so only for its own archive.
-     */
+    /** Each run of the command has a new id, so it takes the place of those of its kind that were last heard before it began, once they count as silent. */
     void hear(long backupId, BackupProgress progress) {
         Heard before = byBackup.remove(backupId);
         long firstAtMs = before == null ? clock.steadyMs() : before.firstAtMs();
-        byBackup.entrySet().removeIf(each -> {
-            Heard other = each.getValue();
-            return other.progress().follows() == progress.follows()
-                    && (!progress.follows() || ((each.getKey() ^ backupId) & ARCHIVE_BITS) == 0)
-                    && other.progress().asOf() <= progress.asOf()
-                    && other.atMs() <= firstAtMs
-                    && silenceMs(other) > SILENT_AFTER_MS;
-        });
+        byBackup.values()
+                .removeIf(other -> other.progress().follows() == progress.follows()
+                        && other.progress().asOf() <= progress.asOf()
+                        && other.atMs() <= firstAtMs
+                        && silenceMs(other) > SILENT_AFTER_MS);
         byBackup.put(backupId, new Heard(progress, firstAtMs, clock.steadyMs()));
         if (byBackup.size() > MOST) {
             byBackup.values()

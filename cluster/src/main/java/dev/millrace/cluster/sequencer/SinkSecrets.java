@@ -40,6 +40,14 @@ public final class SinkSecrets {
                         .anyMatch(Change.SinkDefined.class::isInstance);
     }
 
+    /** Those of a state's sinks. */
+    public static Stream<SinkTarget> targetsIn(Bytes encoded) {
+        return SequencerState.Saved.CODEC.decode(encoded).view().changes().stream()
+                .flatMap(change -> change instanceof Change.SinkDefined defined
+                        ? Stream.of(defined.sink().target())
+                        : Stream.empty());
+    }
+
     static boolean mayBeInALongRequestOf(SequencerState.Saved state) {
         Gathering.Saved pieces = state.gathering();
         return (pieces != null && mayBeIn(pieces.statements()))

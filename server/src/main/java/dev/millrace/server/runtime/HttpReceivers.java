@@ -3,30 +3,38 @@ package dev.millrace.server.runtime;
 import dev.millrace.cluster.sinks.Receivers;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.SinkTarget;
-import java.io.ByteArrayInputStream;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.ConnectException;
+import java.net.HttpRetryException;
 import java.net.HttpURLConnection;
+import java.net.NoRouteToHostException;
+import java.net.Proxy;
+import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.net.URLEncoder;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.nio.channels.UnresolvedAddressException;
+import java.net.UnknownHostException;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
-import org.jspecify.annotations.Nullable;
 
-/** Posts sinks' bodies with the JDK's client, which a node that runs no sink never loads. It uses no proxy, and follows no redirect. */
+/**
+ * Posts sinks' bodies, each on a thread of its own, so that no other thread comes between the last check and the write. It uses no proxy, and
+ * follows no redirect.
+ */
 public final class HttpReceivers implements Receivers {
     private static final long ANSWER_WITHIN_MS = 10_000;
     /** A large body has that much longer. */
@@ -34,25 +42,19 @@ public final class HttpReceivers implements Receivers {
 
     private static final long LIST_WITHIN_MS = 20_000;
 
-    /** Making the client takes longer than the loop can wait. Failures go to each post's future. */
-    private final Executor starter = Pools.newPool("sinks", 1, failure -> {});
+    /** A sink has one post and one list under way. */
+    private final Executor callers = Executors.newCachedThreadPool(new DefaultThreadFactory("sinks", true));
 
-    private @Nullable HttpClient client;
+    /** Gives the status. */
+    private interface Exchange {
+        int over(HttpURLConnection call) throws IOException;
+    }
 
     @Override
     public CompletableFuture<Optional<String>> post(SinkTarget target, String idempotencyKey, Bytes body) {
-        long withinMs = ANSWER_WITHIN_MS + 1000 * (body.length() / SLOWEST_BYTES_A_SECOND);
         PauseWatch watch = PauseWatch.start();
-        return CompletableFuture.completedFuture(target)
-                .thenComposeAsync(
-                        to -> send(
-                                requestTo(to, to.url())
-                                        .header("Content-Type", "application/json")
-                                        .header("Idempotency-Key", idempotencyKey)
-                                        .POST(unlessPaused(body, watch)),
-                                HttpResponse.BodyHandlers.discarding(),
-                                withinMs),
-                        starter)
+        long withinMs = ANSWER_WITHIN_MS + 1000 * (body.length() / SLOWEST_BYTES_A_SECOND);
+        return call(target, target.url(), withinMs, call -> post(call, idempotencyKey, body, watch))
                 .whenComplete((status, failure) -> watch.stop())
                 .handle((status, failure) ->
                         failure == null ? refusalOf(status) : Optional.of(causeOf(failure, withinMs)));
@@ -66,68 +68,81 @@ public final class HttpReceivers implements Receivers {
         }
         String url = target.url() + (target.url().contains("?") ? "&" : "?") + "filter="
                 + URLEncoder.encode(filter, StandardCharsets.UTF_8);
-        HttpResponse.BodyHandler<Void> answer =
-                HttpResponse.BodyHandlers.ofByteArrayConsumer(bytes -> bytes.ifPresent(reader));
-        return CompletableFuture.completedFuture(target)
-                .thenComposeAsync(to -> send(requestTo(to, url), answer, LIST_WITHIN_MS), starter)
-                .exceptionally(failure -> 0);
+        AtomicBoolean isOver = new AtomicBoolean();
+        return call(target, url, LIST_WITHIN_MS, call -> {
+                    try (InputStream in = call.getInputStream()) {
+                        byte[] piece = new byte[1 << 16];
+                        for (int length = in.read(piece); length >= 0 && !isOver.get(); length = in.read(piece)) {
+                            reader.accept(Arrays.copyOf(piece, length));
+                        }
+                    }
+                    return call.getResponseCode();
+                })
+                .handle((status, failure) -> isOver.getAndSet(true));
     }
 
-    /** The client's own timeout ends with the reply's head, and a body may never end. */
-    private CompletableFuture<Integer> send(
-            HttpRequest.Builder request, HttpResponse.BodyHandler<Void> answer, long withinMs) {
-        if (client == null) {
-            client = HttpClient.newBuilder()
-                    .version(HttpClient.Version.HTTP_1_1)
-                    .followRedirects(HttpClient.Redirect.NEVER)
-                    .proxy(HttpClient.Builder.NO_PROXY)
-                    .build();
-        }
-        CompletableFuture<HttpResponse<Void>> exchange = client.sendAsync(request.build(), answer);
-        return exchange.thenApply(HttpResponse::statusCode)
-                .exceptionallyCompose(HttpReceivers::unlessTaken)
-                .orTimeout(withinMs, TimeUnit.MILLISECONDS)
-                .whenComplete((status, failure) -> exchange.cancel(true));
-    }
-
-    /** The client refuses a 204 that announces a body, and tells only by its message. The receiver has taken the post all the same. */
-    private static CompletableFuture<Integer> unlessTaken(Throwable failure) {
-        return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
-                        .anyMatch(cause ->
-                                "unexpected content length header with 204 response".equals(cause.getMessage()))
-                ? CompletableFuture.completedFuture(HttpURLConnection.HTTP_NO_CONTENT)
-                : CompletableFuture.failedFuture(failure);
-    }
-
-    /** Another node may have taken the sink over during a pause, so this is asked just before the last byte is written. */
-    private static HttpRequest.BodyPublisher unlessPaused(Bytes body, PauseWatch watch) {
-        int allButOne = body.length() - 1;
-        InputStream lastByte = new ByteArrayInputStream(body.array(), body.offset() + allButOne, 1) {
-            @Override
-            public synchronized int read(byte[] into, int offset, int length) {
-                if (available() > 0 && watch.hasPaused()) {
-                    throw new PausedException();
+    /** The connection's own timeouts cover no write, and an answer may trickle for ever. */
+    private CompletableFuture<Integer> call(SinkTarget target, String url, long withinMs, Exchange exchange) {
+        CompletableFuture<Integer> status = new CompletableFuture<>();
+        callers.execute(() -> {
+            try {
+                HttpURLConnection call = (HttpURLConnection)
+                        URI.create(URI.create(url).toASCIIString()).toURL().openConnection(Proxy.NO_PROXY);
+                var unused = status.exceptionallyAsync(
+                        failure -> {
+                            call.disconnect();
+                            return 0;
+                        },
+                        callers);
+                call.setInstanceFollowRedirects(false);
+                call.setConnectTimeout((int) withinMs);
+                call.setReadTimeout((int) withinMs);
+                call.setRequestProperty("User-Agent", "Millrace");
+                call.setRequestProperty("Accept", "*/*");
+                if (target.authorization() != null) {
+                    call.setRequestProperty("Authorization", target.authorization());
                 }
-                return super.read(into, offset, length);
+                status.complete(exchange.over(call));
+            } catch (HttpRetryException refused) {
+                status.complete(refused.responseCode());
+            } catch (IOException | RuntimeException failure) {
+                status.completeExceptionally(failure);
             }
-        };
-        return HttpRequest.BodyPublishers.fromPublisher(
-                HttpRequest.BodyPublishers.concat(
-                        HttpRequest.BodyPublishers.ofByteArray(body.array(), body.offset(), allButOne),
-                        HttpRequest.BodyPublishers.ofInputStream(() -> lastByte)),
-                body.length());
+        });
+        return status.orTimeout(withinMs, TimeUnit.MILLISECONDS);
+    }
+
+    /** Another node may have taken the sink over during a pause or after the time-out, and then the last byte is withheld. */
+    private static int post(HttpURLConnection call, String idempotencyKey, Bytes body, PauseWatch watch)
+            throws IOException {
+        call.setRequestProperty("Content-Type", "application/json");
+        call.setRequestProperty("Idempotency-Key", idempotencyKey);
+        call.setDoOutput(true);
+        call.setFixedLengthStreamingMode(body.length());
+        OutputStream out = call.getOutputStream();
+        int last = body.offset() + body.length() - 1;
+        out.write(body.array(), body.offset(), last - body.offset());
+        out.flush();
+        if (watch.hasPaused() || watch.isStopped()) {
+            throw new PausedException();
+        }
+        out.write(body.array(), last, 1);
+        out.close();
+        int status = call.getResponseCode();
+        // This frees the connection for the next post, and waits for no body.
+        InputStream answer =
+                status < HttpURLConnection.HTTP_BAD_REQUEST ? call.getInputStream() : call.getErrorStream();
+        if (answer != null) {
+            answer.close();
+        }
+        if (status < 0) {
+            throw new IOException("the answer is no HTTP");
+        }
+        return status;
     }
 
     private static final class PausedException extends RuntimeException {
         private static final long serialVersionUID = 1L;
-    }
-
-    private static HttpRequest.Builder requestTo(SinkTarget target, String url) {
-        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(url)).header("User-Agent", "Millrace");
-        if (target.authorization() != null) {
-            request.header("Authorization", target.authorization());
-        }
-        return request;
     }
 
     private static Optional<String> refusalOf(int status) {
@@ -143,14 +158,14 @@ public final class HttpReceivers implements Receivers {
                 Stream.iterate(failure, Objects::nonNull, Throwable::getCause).anyMatch(kind::isInstance);
         if (isDueTo.test(PausedException.class)) {
             return "its node was paused during a post";
-        } else if (isDueTo.test(TimeoutException.class)) {
+        } else if (isDueTo.test(TimeoutException.class) || isDueTo.test(SocketTimeoutException.class)) {
             return "its receiver did not answer within " + withinMs / 1000 + " s";
-        } else if (isDueTo.test(UnresolvedAddressException.class)) {
+        } else if (isDueTo.test(UnknownHostException.class)) {
             return "its receiver's host name is unknown";
         } else if (isDueTo.test(SSLException.class)) {
             return "TLS failed; its receiver needs a certificate for its host that the node's JVM trusts";
         }
-        return isDueTo.test(ConnectException.class)
+        return isDueTo.test(ConnectException.class) || isDueTo.test(NoRouteToHostException.class)
                 ? "its receiver cannot be reached"
                 : "its receiver broke the connection, or does not speak HTTP";
     }

@@ -29,6 +29,10 @@ final class PauseWatch {
         return hasPaused;
     }
 
+    boolean isStopped() {
+        return isStopped;
+    }
+
     void stop() {
         isStopped = true;
     }

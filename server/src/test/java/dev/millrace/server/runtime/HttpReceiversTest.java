@@ -36,6 +36,23 @@ class HttpReceiversTest {
     @ParameterizedTest
     @ValueSource(strings = {"Content-Length: 0", "Content-Length: 2", "Transfer-Encoding: chunked"})
     void a204IsTakenWhateverBodyItAnnounces(String header) throws Exception {
+        assertThat(refusalAfter("HTTP/1.1 204 No Content\r\n" + header)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {307, 401, 404, 407, 503})
+    void anyOtherStatusIsNamed(int status) throws Exception {
+        assertThat(refusalAfter("HTTP/1.1 " + status + " No\r\nWWW-Authenticate: Basic\r\nContent-Length: 0")
+                        .orElseThrow())
+                .contains("answered " + status);
+    }
+
+    @Test
+    void soIsAnAnswerThatIsNoHttp() throws Exception {
+        assertThat(refusalAfter("SSH-2.0-OpenSSH").orElseThrow()).contains("does not speak HTTP");
+    }
+
+    private static Optional<String> refusalAfter(String head) throws Exception {
         try (ServerSocket receiver = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             SinkTarget target =
                     new SinkTarget(SinkTarget.Format.JSON, "http://127.0.0.1:" + receiver.getLocalPort(), null);
@@ -45,9 +62,8 @@ class HttpReceiversTest {
                 for (int next = 0; next != ']'; next = call.getInputStream().read()) {
                     assertThat(next).isNotNegative();
                 }
-                call.getOutputStream()
-                        .write(("HTTP/1.1 204 No Content\r\n" + header + "\r\n\r\n").getBytes(StandardCharsets.UTF_8));
-                assertThat(refusal.join()).isEmpty();
+                call.getOutputStream().write((head + "\r\n\r\n").getBytes(StandardCharsets.UTF_8));
+                return refusal.join();
             }
         }
     }

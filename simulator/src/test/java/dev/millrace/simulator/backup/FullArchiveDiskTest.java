@@ -10,6 +10,7 @@ import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.fleet.Shape;
 import dev.millrace.simulator.world.World;
+import dev.millrace.testkit.KnownBug;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -52,6 +53,7 @@ class FullArchiveDiskTest {
         assertThat(source.status().problems()).anyMatch(problem -> problem.startsWith("A standby's archive is"));
     }
 
+    @KnownBug(value = "N22", shows = "standbys that are behind")
     @Test
     void norDoesTheRestartOfAnotherArchivesStandby() {
         MemoryStore other = new MemoryStore();

@@ -93,6 +93,20 @@ class RestoredSinksTest {
                         .toList());
     }
 
+    @Test
+    void theNextBackupAfterItsKeyWasLostLocksTheSecretsAgain() {
+        MemoryStore store = new MemoryStore();
+        Site source = Site.ofNewCluster(world, Shape.ofNodes(1));
+        source.ask(node ->
+                node.sql("CREATE STREAM s (id INT); CREATE QUERY q AS SELECT id FROM s;" + secretSink("a", 1), null));
+        Site restored = Site.ofEmptyNodes(world, "new", Shape.ofNodes(1));
+        source.locker = new ToyLocker(2);
+        source.backUp(store);
+        source.locker = restored.locker;
+        source.backUp(store);
+        assertThat(targetsOf(restored.restore(store))).isEqualTo(targetsOf(source));
+    }
+
     private static String secretSink(String name, int secret) {
         return "CREATE OR REPLACE SINK %s FROM q WITH (connector = 'http', url = 'http://127.0.0.1/sesame%d', format = 'json', authorization = 'sesame');"
                 .formatted(name, secret);
