@@ -45,7 +45,7 @@ final class SilentNodeTest {
     @ValueSource(ints = {3, 40})
     void anIdleNodesHiccupIsWaitedOutWithNoMark(int nodes) {
         begin(nodes, false);
-        pauseInMidWindow(280);
+        pauseInMidWindow(300);
 
         assertThat(longestHoldMs).isBetween(1L, 280L);
         assertThat(windowsAfter(0)).isNotEmpty().noneMatch(ResultLine.Window::gap);
@@ -60,7 +60,7 @@ final class SilentNodeTest {
             send(silent, "p", number);
             desk.world.after(50, () -> send(well, "p", number));
         });
-        pauseInMidWindow(280);
+        pauseInMidWindow(300);
 
         assertThat(longestHoldMs).isLessThanOrEqualTo(280);
         assertThat(windowsAfter(0)).isNotEmpty().noneMatch(ResultLine.Window::gap);
@@ -97,7 +97,7 @@ final class SilentNodeTest {
 
         assertThat(Desk.only(ResultLine.StreamNotice.class, lines))
                 .anyMatch(line ->
-                        line.notice().covers(pausedAt + 80) && line.notice().covers(pausedAt + pauseMs))
+                        line.notice().covers(ofLeader ? pausedAt + 80 : pausedAt) && line.notice().covers(pausedAt + pauseMs))
                 .allMatch(line -> line.notice().from() > pausedAt - 400);
     }
 
