@@ -174,9 +174,9 @@ final class AgreedClock {
             nearestMs = offByMs(sorted[place], expectedMs) < offByMs(nearestMs, expectedMs) ? sorted[place] : nearestMs;
         }
         boolean isLikelier = medianMs < expectedMs || offByMs(nearestMs, expectedMs) == 0;
-        return isLikelier && offByMs(medianMs, expectedMs) > JUMP_MS / 2 && Math.abs(nearestMs - medianMs) > JUMP_MS
-                ? nearestMs
-                : medianMs;
+        boolean hasLeft = offByMs(medianMs, expectedMs) > JUMP_MS / 2 && Math.abs(nearestMs - medianMs) > JUMP_MS;
+        boolean fallsBehind = expectedMs - medianMs > Math.max(TOLERANCE_MS, Math.abs(nearestMs - expectedMs));
+        return (isLikelier && hasLeft) || fallsBehind ? nearestMs : medianMs;
     }
 
     /** The running time errs only on the early side, by as long as a stall. */

@@ -1,5 +1,7 @@
 package dev.millrace.cluster.sequencer;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -61,6 +63,17 @@ class AgreedClockTest {
         assertThat(agreed.nowMs(List.of("self"))).hasValue(START_MS - 9_000);
         agreed.observe("no voter", START_MS, 0);
         assertThat(agreed.nowMs(List.of("self"))).hasValue(START_MS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {150, 500, 900})
+    void aClockThatIsOnlyALittleSlowIsNotFollowedWhenAnotherVoterGoesDown(long slowMs) {
+        agreed.observe("c", START_MS, 0);
+        for (; elapsedMs <= 700_000; elapsedMs += 1_000) {
+            agreed.observe("b", START_MS + elapsedMs - slowMs, 0);
+            assertThat(agreed.nowMs(VOTERS)).hasValue(START_MS + elapsedMs);
+            assertThat(agreed.shownMs(VOTERS)).hasValue(START_MS + elapsedMs);
+        }
     }
 
     @Test
