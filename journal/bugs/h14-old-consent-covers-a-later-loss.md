@@ -15,8 +15,9 @@ A sender that is still there asks again, and so do the nodes. This also covers a
 | The command names the election that its operator saw | A plain `POST`, as 0.4.0 documents it, would have to be refused or stay unsafe |
 | Ignore a request whose connection has closed | A client may close its side and still await the reply |
 
-**Tests.** `RepeatedRequestsTest.aLateCopyOfAcceptLoss...` and `aLateCopyOfDeclareLost...`. All four cases fail without the fix. The earlier marked test sent its copy to a node that had just started, where it looks like a new command.
+**Tests.** `RepeatedRequestsTest.aLateCopyOfAcceptLoss...` and `aLateCopyOfDeclareLost...`. All four cases fail without the fix.
 
-**Limit.** A request that a proxy or the network holds, and delivers to a running node with no leader, still looks new.
+**Still open.** A request that a proxy or the network holds, and delivers to a running node with no leader, still looks new. A model reviewing the fix showed that with a partition, after which TCP sent the request of a sender that had given up.
+`aCopyThatTheNetworkHeld...` is marked. Only the first way above would end it.
 
 **Cost.** The commands can take 8 s longer after a pause, or after a step forward of the clock.

@@ -1,5 +1,6 @@
 package dev.millrace.simulator;
 
+import dev.millrace.testkit.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -107,6 +108,23 @@ class RepeatedRequestsTest {
         assertThat(isRefused(scene.node(0).status()))
                 .as("the absent voter is still awaited")
                 .isTrue();
+    }
+
+    @KnownBug(value = "H14", shows = "the later loss still awaits consent")
+    @Test
+    void aCopyThatTheNetworkHeldDoesNotConsentToALaterLoss() {
+        ProducerNumber number = new ProducerNumber("operator", 0);
+        scene.await(scene.node(0).acceptLoss(number));
+        scene.fleet.hosts().forEach(host -> host.machine().kill());
+        scene.machine(1).disk().wipe();
+        scene.machine(2).disk().wipe();
+        scene.world.runFor(10_000);
+        assertRefused(scene.node(0).status(), ErrorCode.UNAVAILABLE);
+
+        var unused = scene.node(0).acceptLoss(number);
+        scene.world.runFor(15_000);
+        boolean isRefused = scene.await(scene.node(0).status().handle((status, refusal) -> refusal != null));
+        assertThat(isRefused).as("the later loss still awaits consent").isTrue();
     }
 
     private boolean isRefused(CompletableFuture<?> reply) {

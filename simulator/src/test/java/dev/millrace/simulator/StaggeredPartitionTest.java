@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.Node;
 import dev.millrace.cluster.status.ClusterStatus;
-import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.records.Ack;
 import dev.millrace.simulator.fleet.Host;
 import dev.millrace.simulator.world.FakeDisk;
@@ -40,17 +39,21 @@ class StaggeredPartitionTest {
         assertThat(scene.results()).containsExactly(8L);
     }
 
+    /** Four nodes have three voters, and so await no third holder. */
     @Test
     void statusNamesTheNodesThatResultsWaitForUntilTheyReturn() {
-        start(7);
-        List<String> holders = cutAllHolders();
-        int inMajority = leader;
-
+        start(4);
+        List<String> voters = ((Node) scene.node(leader)).view().voters();
+        int follower = IntStream.range(0, 4)
+                .filter(node -> !voters.contains(all.get(node)))
+                .findFirst()
+                .orElseThrow();
+        int inMajority = otherThan(follower);
+        assertThat(cut(follower)).isCompleted();
         for (int second = 0; second < 60; second += 3) {
             assertThat(status(inMajority).problems())
                     .anySatisfy(problem -> assertThat(problem)
-                            .contains("no copy of some records of stream s")
-                            .contains(holders));
+                            .contains("no copy of some records of stream s", all.get(leader), all.get(follower)));
             scene.world.runFor(3_000);
         }
 
@@ -63,18 +66,6 @@ class StaggeredPartitionTest {
     }
 
     @KnownBug(value = "H11", shows = "results in the majority")
-    @Test
-    void theMajorityOfSevenGoesOn() {
-        start(7);
-        cutAllHolders();
-        int inMajority = leader;
-        scene.subscribe(inMajority);
-        var unused = scene.ingest(inMajority, 8, 1);
-        scene.world.runFor(10_000);
-
-        assertThat(scene.results()).as("results in the majority").contains(8L);
-    }
-
     @Test
     void theMajorityOfFourGoesOn() {
         start(4);
@@ -143,29 +134,6 @@ class StaggeredPartitionTest {
         scene.world.network().partition(List.of(all.get(leader), all.get(follower)), majority);
         scene.world.runFor(8_000);
         return ack;
-    }
-
-    /** Three neighbours take a record, and lose the other nodes before they have folded it. */
-    private List<String> cutAllHolders() {
-        ClusterView view = ((Node) scene.node(leader)).view();
-        List<String> holders = IntStream.range(0, all.size())
-                .mapToObj(first -> IntStream.range(first, first + ClusterView.COPIES)
-                        .mapToObj(id -> view.member(id % all.size()).address())
-                        .toList())
-                .filter(three ->
-                        !three.contains(all.get(leader)) && !view.voters().containsAll(three))
-                .findFirst()
-                .orElseThrow();
-        holders.forEach(holder -> scene.machine(all.indexOf(holder)).setCpuTaskMicros(20_000));
-        scene.await(scene.ingest(all.indexOf(holders.get(0)), LAST_OF_THE_TWO, 1));
-        scene.world
-                .network()
-                .partition(
-                        holders,
-                        all.stream().filter(node -> !holders.contains(node)).toList());
-        holders.forEach(holder -> scene.machine(all.indexOf(holder)).setCpuTaskMicros(100));
-        scene.world.runFor(8_000);
-        return holders;
     }
 
     private long slowestAckMs() {

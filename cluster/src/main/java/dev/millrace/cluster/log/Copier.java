@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Makes this node's batches durable. No tick knows of a batch yet, so giving up on one is always safe.
  *
- * <p>Two holders must sync a batch. From four nodes on a third must also have taken it, though its disk is not awaited.
+ * <p>Two holders must sync a batch. With five voters a third must also have taken it, though its disk is not awaited.
  */
 final class Copier {
     private static final long GIVE_UP_MS = 4_000;

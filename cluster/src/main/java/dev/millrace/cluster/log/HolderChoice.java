@@ -25,7 +25,7 @@ final class HolderChoice {
     /** What a refusal counts as. */
     private static final long REFUSAL_MS = 400;
 
-    private static final int NODES_THAT_SPARE_TWO = 4;
+    private static final int VOTERS_THAT_SPARE_TWO = 5;
     private static final int COUNT = 8;
     private static final int FIRST_CHOICES_IN_RACK = 2;
 
@@ -51,10 +51,9 @@ final class HolderChoice {
         return holders.size() >= syncsNeeded() && !view.topology().racks().wouldLose(holders);
     }
 
-    /** From four nodes on, the voters may go on without two, and could not if those had the only copies of a batch. */
+    /** Five voters go on without any two nodes, and could not if those two had the only copies of a batch. */
     static boolean awaitsThird(ClusterView view) {
-        return view.voters().size() >= ClusterView.COPIES
-                && Math.max(view.voters().size(), view.topology().active().size()) >= NODES_THAT_SPARE_TWO;
+        return view.voters().size() >= VOTERS_THAT_SPARE_TWO;
     }
 
     /** While a cluster is being founded, its first member is not alone: the other voters have yet to be admitted. */

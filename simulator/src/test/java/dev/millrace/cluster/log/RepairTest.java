@@ -129,6 +129,7 @@ class RepairTest {
         while (six.sequencer.batches().size() < 8300) {
             six.load(100, 0);
         }
+        int stranded = six.sequencer.batches().size();
         six.load(100, 2);
         for (int node = 0; node < 3; node++) {
             six.machine(node).kill();
@@ -137,13 +138,8 @@ class RepairTest {
         six.world.runFor(30_000);
 
         List<TickBatch> all = six.sequencer.batches();
-        List<TickBatch> reachable = all.stream()
-                .filter(batch -> IntStream.of(batch.holders()).anyMatch(holder -> holder >= 3))
-                .toList();
-        assertThat(six.log(5).copiesShort())
-                .isEqualTo(all.size() - reachable.size())
-                .isGreaterThan(8192);
-        assertThat(six.batchesOnDisk(5)).isEqualTo(reachable).contains(all.get(all.size() - 1));
+        assertThat(six.log(5).copiesShort()).isEqualTo(stranded);
+        assertThat(six.batchesOnDisk(5)).isEqualTo(all.subList(stranded, all.size()));
 
         IntStream.of(0, 5).forEach(six::start);
         six.sequencer.setStanding(LogCluster.address(0), Member.Standing.ACTIVE, true);
