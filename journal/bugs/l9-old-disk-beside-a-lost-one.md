@@ -37,6 +37,10 @@ that is a whole cluster restored or moved, as the manual describes.
 If a whole volume is rolled back, or the copy has new times, the three disks are exactly those that a power cut and one lost disk leave, and that loses nothing.
 No rule can tell the two apart, so whatever is done in one case is done in both.
 
+To see that, take voters A, B and C at one instant. In one run, all lose power then, and A loses its disk. In the other, only C loses power, and A and B go on to acknowledge records, as they must.
+Then A loses its disk, and B's volume goes back to that instant. If all start at the same time in both runs, they have the same bytes and clocks. Only the second run has a loss.
+If C keeps running instead, the second run needs only that C lagged, since a commit does not wait for it. Ruling that out would make every acknowledgment wait for the slowest voter.
+
 | Option | What a power cut and one lost disk would then do |
 |---|---|
 | Wait for `accept-loss` | The cluster stays down after a fault that it promises to survive unattended |
