@@ -9,5 +9,6 @@ It is open.
 **Cause.** Each piece of a large window takes a round trip to a replica, and `progress` cannot be sent inside the window's line. This is the case that [C43](c43-window-stands-in-a-partition.md) left.
 
 **What was tried.** It was traced, and no fix was built. C43 says why ending the subscription, sending blanks or fetching the whole window first would not do. A fix needs windows that are cut into several lines, which changes what clients read.
+Blanks would not even serve clients that time bytes, since a binary frame states its length first and has no room for them.
 
 **Test.** `LostPiecesTest.aSlowLinkMakesNoSubscriberMissTheBeat`, which is marked.

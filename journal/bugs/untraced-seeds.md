@@ -8,9 +8,19 @@ About 1,500 seeds from 1000201 on were run by a model that tested the simulator,
 | 1000399 | `Converges` | A subscriber to greedy queries did not catch up. It passes on 0.5.0, so it could not be traced. It has 59 forks on nodes that plan on 826 kB, as in [K29](k29-tiny-memories.md) |
 | 1000669 | `Stacked` | A filter over unions skipped the window at 8,800 ms. The log was in doubt from 8,550 ms |
 | 1000750 | `Accounted` | Windows took 1,144,512 bytes, against a limit of 821,632. It passes on 0.5.0, so it could not be traced. It has a heap of 2.2 MB and over 50 forks, which fits [a bug that has been fixed](k29-old-work-passes-the-share.md) |
-| 1000919 | `DoubtsOnlyWithCause` | The log was in doubt for 15 s, with no cause that the check knows |
 | 1000935 | `NotOurDelay` | A request waited from 1,875 to 3,329 ms, and the window at 3,200 had no mark. The cluster was first ready at 4,773 ms |
 | 1001485 | `Prompt` | A request's `accepted_at` was 107 ms after its reply |
 | 1001694 | `Converges` | The cluster did not mend after a lost disk or node |
 
 Nine of about 950 further seeds failed there too. On 0.5.0, seed 1000048 once failed `Prompt` as 1001485 did. None has a marked test.
+Run again on a later build, 1000048, 1000249, 1000669, 1000935, 1001485 and 1001694 pass, which does not show that their causes are gone. Seed 1000919 was traced to [W97](w97-doubt-after-early-power-cuts.md).
+
+At c2e4d064, 13 of 420 new seeds failed.
+
+| Seed | Check | What it saw |
+|---|---|---|
+| 2610025 and eight more | `Stacked` | A `LAG` had a mark that the check did not allow. It now allows one on a key's first row, and the five that were run again pass |
+| 2610035 | `Converges` | [W79](w79-corrected-clocks-are-doubted.md), which is fixed |
+| 3610043 | `Converges` | A subscription stood at one time for some of its queries for over a minute, though the cluster was ready and no shard lagged. Its nodes plan on 140 kB. Untraced |
+| 3610050 | `Posted` | A sink resolved a key that was still raised, after its alarm was dropped and created again while it was paused. It passes since sinks' refreshes changed. Untraced |
+| 3610055 | `Converges` | A node that had joined was not ready after a minute, since its results were 200 ms behind, beside forks that lagged by 30 s. Its nodes plan on 1.5 MB. Untraced |

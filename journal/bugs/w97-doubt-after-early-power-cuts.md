@@ -7,3 +7,4 @@ There were five voters. One lost power just after the founding, before its log h
 
 The voters cannot tell a founder that never joined from one that joined, voted and lost its disk. The log would say which, but the entry that admitted it may be in the very end that is in doubt.
 So the notice is false but safe, and we left it. `FoundingDoubtTest` stages the scene, since the seed no longer draws it.
+Seed 1000919 has the same course: a founder's disk fails from the start, all lose power, and another voter stays down.
