@@ -96,8 +96,8 @@ final class SilentNodeTest {
         long pausedAt = pauseInMidWindow(pauseMs);
 
         assertThat(Desk.only(ResultLine.StreamNotice.class, lines))
-                .anyMatch(line ->
-                        line.notice().covers(ofLeader ? pausedAt + 80 : pausedAt) && line.notice().covers(pausedAt + pauseMs))
+                .anyMatch(line -> line.notice().covers(ofLeader ? pausedAt + 80 : pausedAt)
+                        && line.notice().covers(pausedAt + pauseMs))
                 .allMatch(line -> line.notice().from() > pausedAt - 400);
     }
 
