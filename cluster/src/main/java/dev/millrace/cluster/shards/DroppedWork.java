@@ -105,6 +105,7 @@ final class DroppedWork {
         mapChangedAt = map.changedAt();
         Map<Long, Integer> before = new TreeMap<>(tries);
         if (isDue) {
+            reviewAtMs = nowMs + REVIEW_GAP_MS;
             countTries(replicas);
         }
         heldSinceMs = held.isEmpty() ? nowMs : heldSinceMs;
@@ -114,10 +115,6 @@ final class DroppedWork {
         if (!tries.equals(before)) {
             Bytes saved = encode();
             io.post(() -> save(saved));
-        }
-        if (isDue) {
-            // From its end, or a review of very many drops would be due again at each tick of a replay.
-            reviewAtMs = environment.clock().steadyMs() + REVIEW_GAP_MS;
         }
     }
 
@@ -156,8 +153,7 @@ final class DroppedWork {
     private List<ShardId> owing(QueryInfo query, Map<ShardId, Replica> replicas) {
         Change.QueryStopped stopped = view.catalog().stop(query.id());
         long end = stopped == null ? query.endsAt() : stopped.stop().at() - 1;
-        long doneThrough = map.hasForked(query.id()) ? 0 : map.fitsThrough(query.shard());
-        if (end <= Math.max(doneThrough, view.cutOf(query.shard())) || (stopped != null && end <= query.startsAt())) {
+        if (end <= view.cutOf(query.shard()) || (stopped != null && end <= query.startsAt())) {
             return List.of();
         }
         return map.at(query, Stay.STILL_THERE).stream()
@@ -174,14 +170,14 @@ final class DroppedWork {
     }
 
     private void holdSuspects(Map<ShardId, Replica> replicas) {
-        Map<ShardId, Set<Long>> suspects = new LinkedHashMap<>();
+        Map<ShardId, List<Long>> suspects = new LinkedHashMap<>();
         tries.forEach((id, count) -> {
             QueryInfo query = view.catalog().query(id);
             int failed = triedSinceStart.contains(id) ? count - 1 : count;
             if (query != null && failed >= MOST_TRIES) {
                 owing(query, replicas).stream()
                         .filter(shard -> !shard.isForked() || mayBeGivenUp(query) || failed >= MOST_TRIES_IN_DOUBT)
-                        .forEach(shard -> suspects.computeIfAbsent(shard, absent -> new TreeSet<>())
+                        .forEach(shard -> suspects.computeIfAbsent(shard, absent -> new ArrayList<>())
                                 .add(id));
             }
         });
@@ -195,7 +191,7 @@ final class DroppedWork {
     }
 
     /** Where they cannot be parted from the other queries, those must not wait for ever. */
-    private void hold(ShardId shard, Set<Long> suspects) {
+    private void hold(ShardId shard, List<Long> suspects) {
         long floor = map.floorOf(shard);
         boolean hasOthers = !shard.isForked()
                 || map.queriesOf(shard).stream()
