@@ -10,6 +10,11 @@ The manual said that only the joined streams' results stop. A table that no heap
 **Fix.** A table is stuck once a node has tried in vain for 10 s to get further with it. If the founding shards are then far behind, `TableReaders` asks for the queries that read it to be split off.
 A stuck table is waited for only by the shards that still have such a query. The forks go on if a copy turns up. No message or stored value is new, so this holds at level 7 too.
 
+**That was not enough under load.** A model testing the fix kept records flowing, and every stream was again refused for good. Founding shards save at different times, so one had to fold records again that another's join had passed before it left.
+A rerun serves a whole lane, and so still wanted the table. Such a batch is now rerun for each shard by itself (`TablesTest.theOthersGoOnEvenIfRecordsWereBeingJoined`).
+
 **Tests.** `TablesTest.aLostTableHoldsUpOnlyTheQueriesThatReadIt` and `andThoseGoOnIfACopyTurnsUp`. Both failed before.
 
 **Cost.** All streams still wait for those 10 s. An alarm that was split off stays in its fork for good. The table still holds the log's cut, since its later changes may yet be needed.
+
+**What is left, by reading.** If every replica died after the log had allowed a shard's next checkpoint and before any had written it, that shard must still join the records up to there. All streams then wait as they did, until the table is given up.

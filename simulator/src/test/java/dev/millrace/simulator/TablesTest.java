@@ -1,5 +1,6 @@
 package dev.millrace.simulator;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -135,6 +136,27 @@ class TablesTest {
         scene.await(scene.node(0).acceptLoss());
         scene.world.runFor(30_000);
         assertThat(scene.await(scene.node(0).status()).problems()).isEmpty();
+    }
+
+    /** Shards save at different times, so some must fold records again that another's join had already passed. */
+    @Test
+    void theOthersGoOnEvenIfRecordsWereBeingJoined() {
+        IntStream.range(0, 16)
+                .forEach(n -> scene.sql(
+                        0,
+                        "CREATE QUERY w" + n + " AS SELECT MAX(feeder + " + n + ") AS m"
+                                + " FROM TUMBLE(s, accepted_at, INTERVAL '1' SECOND) JOIN t USING (id) GROUP BY window_end, id + " + n));
+        scene.world.every(500, () -> {
+            if (scene.fleet.hosts().get(0).node() != null) {
+                var unused = scene.ingest(0, 1, 1);
+            }
+        });
+        loseEveryCopy();
+        scene.world.runFor(30_000);
+
+        scene.await(scene.ingest(1, 2, 1));
+
+        assertThat(firstValuesOf("q")).contains(2L);
     }
 
     @Test

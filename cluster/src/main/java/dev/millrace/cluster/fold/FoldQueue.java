@@ -136,7 +136,7 @@ final class FoldQueue {
     @Nullable
     Tables tablesOf(BatchRef batch, FoldJob job) {
         Backfill backfill = view.backfills().of(job.scope().firstShard());
-        return backfill == null ? tables.joinedTo(batch, job.scope().firstShard()) : tables.joinedTo(batch, backfill);
+        return backfill == null ? tables.joinedTo(batch, job.scope()::serves) : tables.joinedTo(batch, backfill);
     }
 
     private void requeue(Predicate<FoldJob> chosen) {

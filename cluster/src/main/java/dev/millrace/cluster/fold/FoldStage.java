@@ -42,6 +42,7 @@ public final class FoldStage {
 
     private final Environment environment;
     private final ClusterView view;
+    private final TableSource tables;
     private final Budget budget;
     private final FoldLine line;
     private final ForkFolds forks;
@@ -52,6 +53,7 @@ public final class FoldStage {
 
     public FoldStage(Environment environment, TickLink ticks, TableSource tables, Consumer<LanePartial> output) {
         this.environment = environment;
+        this.tables = tables;
         view = ticks.view();
         FoldContext node = new FoldContext(environment, ticks, tables);
         budget = Budget.ofFoundingShards(ticks, environment.clock(), environment.memory());
@@ -96,10 +98,11 @@ public final class FoldStage {
             List<LoadedBatch> batches,
             Consumer<LanePartial> output,
             Runnable done) {
+        Scope lane = Scope.FOUNDING.in(TickBatch.bitOf(shard.lane()));
         if (shard.isForked()) {
             forks.foldAgain(shard, batches, output, done);
         } else if (batches.stream()
-                .anyMatch(batch -> budget.isUnavoidable(batch.ref().acceptedAt()))) {
+                .anyMatch(batch -> budget.isUnavoidable(batch.ref().acceptedAt()) || tables.isStuckFor(batch.ref(), lane::serves))) {
             forks.foldApart(
                     partitions.stream()
                             .map(each -> new ShardId(shard.lane(), each))
@@ -108,7 +111,7 @@ public final class FoldStage {
                     output,
                     done);
         } else {
-            line.addSpare(batches, Scope.FOUNDING.in(TickBatch.bitOf(shard.lane())), output, done);
+            line.addSpare(batches, lane, output, done);
             startJobs();
         }
     }

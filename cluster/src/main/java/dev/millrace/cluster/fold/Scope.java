@@ -39,6 +39,10 @@ record Scope(int laneMask, List<Integer> partitions, List<KeyRange> slices) {
         return new Scope(laneMask & lanes, partitions, slices);
     }
 
+    boolean serves(ShardId shard) {
+        return includes(shard.lane()) && partitions.contains(shard.partition());
+    }
+
     boolean includes(Lane lane) {
         return (laneMask & TickBatch.bitOf(lane)) != 0;
     }

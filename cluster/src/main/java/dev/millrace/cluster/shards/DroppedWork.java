@@ -1,5 +1,6 @@
 package dev.millrace.cluster.shards;
 
+import java.util.ArrayList;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.storage.SealedFile;

@@ -134,20 +134,20 @@ public final class TableHost implements Ticks.Listener, TableSource {
     }
 
     @Override
-    public @Nullable Tables joinedTo(BatchRef batch, ShardId shard) {
-        return joinedTo(
+    public @Nullable Tables joinedTo(BatchRef batch, Predicate<ShardId> shards) {
+        return chosenFor(
                 batch,
                 info -> info.createdByTick() < batch.tickIndex()
                         && info.joinedBy().contains(batch.batch().streamId())
-                        && (!isStuck(info.id()) || readers.anyJoins(info, batch, shard)));
+                        && (!isStuck(info.id()) || readers.anyJoins(info, batch, shards)));
     }
 
     @Override
     public @Nullable Tables joinedTo(BatchRef batch, Backfill backfill) {
-        return joinedTo(batch, info -> backfill.tableIds().contains(info.id()));
+        return chosenFor(batch, info -> backfill.tableIds().contains(info.id()));
     }
 
-    private @Nullable Tables joinedTo(BatchRef batch, Predicate<TableInfo> isJoined) {
+    private @Nullable Tables chosenFor(BatchRef batch, Predicate<TableInfo> isJoined) {
         if (view.catalog().tables().isEmpty()) {
             return Tables.NONE;
         }
@@ -164,6 +164,11 @@ public final class TableHost implements Ticks.Listener, TableSource {
             }
         }
         return new Tables(byName, lacksRows);
+    }
+
+    @Override
+    public boolean isStuckFor(BatchRef batch, Predicate<ShardId> shards) {
+        return view.catalog().tables().stream().anyMatch(info -> isStuck(info.id()) && readers.anyJoins(info, batch, shards));
     }
 
     private boolean isStuck(int tableId) {

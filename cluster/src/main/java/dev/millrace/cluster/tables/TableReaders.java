@@ -1,5 +1,6 @@
 package dev.millrace.cluster.tables;
 
+import java.util.function.Predicate;
 import dev.millrace.cluster.coverage.BatchRef;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.ClusterView;
@@ -19,6 +20,9 @@ import java.util.stream.Stream;
 final class TableReaders {
     private static final long ASK_GAP_MS = 1000;
 
+    /** The shard joins the stream's records that are accepted before this time. */
+    private record Need(int streamId, ShardId shard, long until) {}
+
     private final Ticks ticks;
     private final ClusterView view;
     private final ShardMap map;
@@ -26,7 +30,9 @@ final class TableReaders {
     /** By table. Finding them takes a look at each plan. */
     private final Map<Integer, List<QueryInfo>> known = new HashMap<>();
 
+    private final Map<Integer, List<Need>> needs = new HashMap<>();
     private long knownVersion;
+    private long knownChange;
     private long askAt;
 
     TableReaders(Ticks ticks) {
@@ -35,16 +41,12 @@ final class TableReaders {
         map = view.shardMap();
     }
 
-    /** Whether any of them needs the batch in this fork, or else in any founding shard. */
-    boolean anyJoins(TableInfo table, BatchRef batch, ShardId shard) {
-        return of(table).stream()
-                .filter(query ->
-                        query.registration().streamId() == batch.batch().streamId())
-                .filter(query -> shard.isForked()
-                        ? map.hasHad(shard, query)
-                        : !query.shard().isForked())
-                .anyMatch(
-                        query -> map.foldsUntil(shard.isForked() ? shard : query.shard(), query) > batch.acceptedAt());
+    /** Whether any of them needs the batch in one of these shards. */
+    boolean anyJoins(TableInfo table, BatchRef batch, Predicate<ShardId> shards) {
+        return needsOf(table).stream()
+                .anyMatch(need -> need.streamId() == batch.batch().streamId()
+                        && need.until() > batch.acceptedAt()
+                        && shards.test(need.shard()));
     }
 
     /** Asks for those to leave that a founding shard would otherwise wait for. */
@@ -70,10 +72,21 @@ final class TableReaders {
                 outcome -> {});
     }
 
+    private List<Need> needsOf(TableInfo table) {
+        List<QueryInfo> readers = of(table);
+        return needs.computeIfAbsent(table.id(), id -> readers.stream()
+                .flatMap(query -> map.stays(query).stream()
+                        .map(stay -> new Need(query.registration().streamId(), stay.shard(), map.foldsUntil(stay.shard(), query))))
+                .distinct()
+                .toList());
+    }
+
     private List<QueryInfo> of(TableInfo table) {
-        if (knownVersion != view.catalog().queryVersion()) {
+        if (knownVersion != view.catalog().queryVersion() || knownChange != map.changedAt()) {
             knownVersion = view.catalog().queryVersion();
+            knownChange = map.changedAt();
             known.clear();
+            needs.clear();
         }
         return known.computeIfAbsent(
                 table.id(),

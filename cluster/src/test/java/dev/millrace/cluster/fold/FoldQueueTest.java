@@ -1,5 +1,6 @@
 package dev.millrace.cluster.fold;
 
+import java.util.function.Predicate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.coverage.BatchRef;
@@ -40,8 +41,13 @@ class FoldQueueTest {
                 }
 
                 @Override
-                public Tables joinedTo(BatchRef batch, ShardId shard) {
+                public Tables joinedTo(BatchRef batch, Predicate<ShardId> shards) {
                     return Tables.NONE;
+                }
+
+                @Override
+                public boolean isStuckFor(BatchRef batch, Predicate<ShardId> shards) {
+                    return false;
                 }
 
                 @Override
