@@ -1,5 +1,8 @@
 package dev.millrace.simulator;
 
+import dev.millrace.cluster.runtime.MemoryUse;
+import dev.millrace.cluster.runtime.MemoryAccount;
+import dev.millrace.testkit.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.Node;
@@ -65,6 +68,24 @@ final class QueriesThatFitTest {
         scene.sql(0, "ACKNOWLEDGE ALARM a");
         scene.world.runFor(20_000);
         assertThat(status(scene).stoppedQueries()).isEmpty();
+    }
+
+    @KnownBug(value = "H20", shows = "stopped after the orders")
+    @Test
+    void norDoesItStopAnotherQuery() {
+        Scene scene = new Scene(Shape.ofNodes(1).withHeap(8 << 20), "SELECT COUNT(*) FROM TUMBLE(s, accepted_at, INTERVAL '1' DAY) GROUP BY window_end, id");
+        IntStream.range(0, 5).forEach(n -> scene.sql(0, "CREATE ALARM a" + n + " ON s PER id RAISE WHEN id >= -" + n + " REPORT 1 AS one"));
+        MemoryAccount.Share room = scene.machine(0).memory().share(MemoryUse.WINDOWS);
+        for (long first = 0; first < 10_000 && room.usedBytes() < room.limitBytes() * 2 / 3; first += 100) {
+            scene.await(scene.ingest(0, LongStream.range(first, first + 100).map(id -> id * 1_000_003)));
+            scene.world.runFor(2_000);
+        }
+        scene.world.runFor(10_000);
+        assertThat(status(scene).stoppedQueries()).as("before the orders").isEmpty();
+
+        IntStream.range(0, 5).forEach(n -> scene.sql(0, "ACKNOWLEDGE ALARM a" + n));
+        scene.world.runFor(20_000);
+        assertThat(status(scene).stoppedQueries()).as("stopped after the orders").isEmpty();
     }
 
     private static void loadEachTick(Scene scene, long durationMs) {
