@@ -7,7 +7,7 @@ The manual said that only the joined streams' results stop. A table that no heap
 
 **Cause.** A founding shard closes an epoch once all its batches are folded, and a batch waited for every table that any query had ever joined to its stream. A shard with an alarm that expects the table's keys read no tick at all.
 
-**Fix.** A table is stuck once a node has tried in vain for 10 s to get further with it. If the founding shards are then far behind, `TableReaders` asks for the queries that read it to be split off.
+**Fix.** A table is stuck once a node has tried in vain for 10 s to get further with it. If a founding shard is then over 2 s behind, `TableReaders` asks for its queries that read the table to be split off.
 A stuck table is waited for only by the shards that still have such a query. The forks go on if a copy turns up. No message or stored value is new, so this holds at level 7 too.
 
 **That was not enough under load.** A model testing the fix kept records flowing, and every stream was again refused for good. Founding shards save at different times, so one had to fold records again that another's join had passed before it left.

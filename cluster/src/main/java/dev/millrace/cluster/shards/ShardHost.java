@@ -41,6 +41,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps a {@link Replica} of each shard that the view gives this node, and feeds them ticks and partials. */
 public final class ShardHost implements Ticks.Listener {
+    private static final long HELD_UP_MS = 2000;
+
     /** A turn takes a tick however little it brings, so forks that queued over a few kB would never catch up. */
     private static final long LEAST_PULL_BYTES = 32 << 10;
 
@@ -195,6 +197,10 @@ public final class ShardHost implements Ticks.Listener {
             followPlacement(self);
         }
         context.dropped().review(replicas);
+        context.tables().splitOffStuckReaders(shard -> {
+            Replica replica = replicas.get(shard);
+            return replica != null && replica.lagMs() > HELD_UP_MS;
+        });
         inTurn().forEach(Replica::onTick);
         chaseUnlessResting();
     }

@@ -81,9 +81,6 @@ public final class TableHost implements Ticks.Listener, TableSource {
         }
         replicas.values().forEach(TableReplica::run);
         measure();
-        if (view.isOverloaded()) {
-            readers.splitOff(replicas.keySet().stream().filter(this::isStuck).toList());
-        }
     }
 
     @Override
@@ -99,6 +96,13 @@ public final class TableHost implements Ticks.Listener, TableSource {
                 .execute(() -> TableFiles.idsOn(disk)
                         .filter(id -> id < nextId && !needed.contains(id))
                         .forEach(id -> new TableFiles(disk, id).delete()));
+    }
+
+    /** Has the queries that read a stuck table leave those founding shards that are held up. Call it on every tick. */
+    public void splitOffStuckReaders(Predicate<ShardId> isHeldUp) {
+        if (!replicas.isEmpty()) {
+            readers.splitOff(replicas.keySet().stream().filter(this::isStuck).toList(), isHeldUp);
+        }
     }
 
     /** Nothing will read a dropped table that no query ever joined. */

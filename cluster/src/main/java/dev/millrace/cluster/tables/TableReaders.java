@@ -50,7 +50,7 @@ final class TableReaders {
     }
 
     /** Asks for those to leave that a founding shard would otherwise wait for. */
-    void splitOff(List<Integer> tableIds) {
+    void splitOff(List<Integer> tableIds, Predicate<ShardId> isHeldUp) {
         if (tableIds.isEmpty() || view.time() < askAt) {
             return;
         }
@@ -60,6 +60,7 @@ final class TableReaders {
                 .flatMap(table -> of(table).stream())
                 .filter(query ->
                         !query.shard().isForked() && map.foldsUntil(query.shard(), query) > map.floorOf(query.shard()))
+                .filter(query -> isHeldUp.test(query.shard()))
                 .collect(Collectors.groupingBy(QueryInfo::shard, LinkedHashMap::new, Collectors.toList()))
                 .forEach(this::ask);
     }
