@@ -14,13 +14,15 @@ But the main loop, or a pool's own work, found no room at the same moment, and t
 
 | What | Now |
 |---|---|
-| An idle node holds about 15 MB, and the collector needs room of its own. The shares left both only a sixth of the heap | The shares leave at least 40 MiB. Under 240 MiB they are sized by less than the heap |
+| An idle node holds about 15 MB, and the collector needs room of its own. The shares left both only a sixth of the heap | Under 240 MiB, queues and caches are sized by less than the heap |
 | Regions of 8 MiB | The launcher asks Java for the heap's size, and under 256 MiB lets it choose the regions. [Smaller regions did harm](../memory-outside-the-account.md) on larger heaps |
 | A search for a checkpoint claimed this heap's budget, whatever the checkpoint's size. A replica that was not running read its whole file for each peer that asked, only to find it no later | A search claims the size of the fork's own checkpoint. A replica that knows its checkpoint's time answers without reading it |
 
-Nine restarts of one set of folders then had no exit: seven on 80 MB, and one each on 64 and 128 MB. In a tenth, at most 46 MB was live after a full collection.
+Eight restarts of one set of folders on 80 MB then had no exit. That is evidence and no proof, since nothing bounds the copies that a restore makes.
 A large array still finds no stretch now and then, and is tried again.
 
-**Cost.** Under 240 MiB of heap every limit that is a part of the heap is lower: by 4% on 200 MiB, and 40% on 80 MiB. So a fork that such a node used to restore may now wait for more memory. The launcher starts Java once more for a node, which takes some tens of milliseconds.
+**The first fix sized state by less too.** A model testing it upgraded a node of 128 MB whose room was 77% full, and an alarm was stopped at once. State has its whole share again.
+
+**Cost.** Under 240 MiB of heap, queues and caches are smaller: by 4% on 200 MiB, and 40% on 80 MiB. The launcher starts Java once more for a node, which takes some tens of milliseconds.
 
 **Tests.** `SmallerHeapTest`, on real nodes, takes about 90 s, and failed only in some runs. `LauncherHeapTest` has the regions.

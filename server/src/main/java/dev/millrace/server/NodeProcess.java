@@ -56,8 +56,8 @@ public final class NodeProcess {
         Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> halt(failure));
         ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
         int cores = Runtime.getRuntime().availableProcessors();
-        long heapBytes = MemoryAccount.partToShareOut(Runtime.getRuntime().maxMemory());
-        long memoryBytes = Math.min(Long.getLong(PLANNED_MEMORY, heapBytes), heapBytes);
+        long heapBytes = Runtime.getRuntime().maxMemory();
+        long memoryBytes = Math.min(Long.getLong(PLANNED_MEMORY, heapBytes), MemoryAccount.mostToPlanOn(heapBytes));
         RunningNode.Means means = new RunningNode.Means(
                 new MemoryAccount(memoryBytes, heapBytes), cores, NodeOptions.DEFAULT_SHARD_BUDGET, NodeProcess::halt);
         RunningNode running = new RunningNode(config, identity, means, warm);

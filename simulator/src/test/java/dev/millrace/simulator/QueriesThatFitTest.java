@@ -1,16 +1,16 @@
 package dev.millrace.simulator;
 
-import dev.millrace.cluster.runtime.MemoryUse;
-import dev.millrace.cluster.runtime.MemoryAccount;
-import dev.millrace.testkit.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.Node;
 import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.cluster.runtime.MemoryAccount;
+import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.status.ClusterStatus;
 import dev.millrace.cluster.view.Catalog;
 import dev.millrace.simulator.fleet.Host;
 import dev.millrace.simulator.fleet.Shape;
+import dev.millrace.testkit.KnownBug;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -73,8 +73,12 @@ final class QueriesThatFitTest {
     @KnownBug(value = "H20", shows = "stopped after the orders")
     @Test
     void norDoesItStopAnotherQuery() {
-        Scene scene = new Scene(Shape.ofNodes(1).withHeap(8 << 20), "SELECT COUNT(*) FROM TUMBLE(s, accepted_at, INTERVAL '1' DAY) GROUP BY window_end, id");
-        IntStream.range(0, 5).forEach(n -> scene.sql(0, "CREATE ALARM a" + n + " ON s PER id RAISE WHEN id >= -" + n + " REPORT 1 AS one"));
+        Scene scene = new Scene(
+                Shape.ofNodes(1).withHeap(8 << 20),
+                "SELECT COUNT(*) FROM TUMBLE(s, accepted_at, INTERVAL '1' DAY) GROUP BY window_end, id");
+        IntStream.range(0, 5)
+                .forEach(n -> scene.sql(
+                        0, "CREATE ALARM a" + n + " ON s PER id RAISE WHEN id >= -" + n + " REPORT 1 AS one"));
         MemoryAccount.Share room = scene.machine(0).memory().share(MemoryUse.WINDOWS);
         for (long first = 0; first < 10_000 && room.usedBytes() < room.limitBytes() * 2 / 3; first += 100) {
             scene.await(scene.ingest(0, LongStream.range(first, first + 100).map(id -> id * 1_000_003)));
@@ -85,7 +89,9 @@ final class QueriesThatFitTest {
 
         IntStream.range(0, 5).forEach(n -> scene.sql(0, "ACKNOWLEDGE ALARM a" + n));
         scene.world.runFor(20_000);
-        assertThat(status(scene).stoppedQueries()).as("stopped after the orders").isEmpty();
+        assertThat(status(scene).stoppedQueries())
+                .as("stopped after the orders")
+                .isEmpty();
     }
 
     private static void loadEachTick(Scene scene, long durationMs) {

@@ -1,6 +1,5 @@
 package dev.millrace.simulator;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,6 +15,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Each record has one id, and the query gives the feeder that it finds, or -1. */
@@ -145,7 +145,8 @@ class TablesTest {
                 .forEach(n -> scene.sql(
                         0,
                         "CREATE QUERY w" + n + " AS SELECT MAX(feeder + " + n + ") AS m"
-                                + " FROM TUMBLE(s, accepted_at, INTERVAL '1' SECOND) JOIN t USING (id) GROUP BY window_end, id + " + n));
+                                + " FROM TUMBLE(s, accepted_at, INTERVAL '1' SECOND) JOIN t USING (id) GROUP BY window_end, id + "
+                                + n));
         scene.world.every(500, () -> {
             if (scene.fleet.hosts().get(0).node() != null) {
                 var unused = scene.ingest(0, 1, 1);

@@ -102,7 +102,8 @@ public final class FoldStage {
         if (shard.isForked()) {
             forks.foldAgain(shard, batches, output, done);
         } else if (batches.stream()
-                .anyMatch(batch -> budget.isUnavoidable(batch.ref().acceptedAt()) || tables.isStuckFor(batch.ref(), lane::serves))) {
+                .anyMatch(batch -> budget.isUnavoidable(batch.ref().acceptedAt())
+                        || tables.isStuckFor(batch.ref(), lane::serves))) {
             forks.foldApart(
                     partitions.stream()
                             .map(each -> new ShardId(shard.lane(), each))

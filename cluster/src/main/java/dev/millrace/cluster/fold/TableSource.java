@@ -1,10 +1,10 @@
 package dev.millrace.cluster.fold;
 
-import java.util.function.Predicate;
 import dev.millrace.cluster.coverage.BatchRef;
 import dev.millrace.cluster.view.Backfill;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.engine.table.Tables;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Where the fold step gets the tables that queries join. */

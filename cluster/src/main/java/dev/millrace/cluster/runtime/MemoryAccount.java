@@ -59,8 +59,8 @@ public final class MemoryAccount {
         }
     }
 
-    /** The shares leave a sixth of what they are sized by. Where that is less than an idle node and its collector need, they go by less than the heap. */
-    public static long partToShareOut(long heapBytes) {
+    /** The shares leave a sixth of what they are sized by. Where that is less than an idle node and its collector need, queues and caches make way. */
+    public static long mostToPlanOn(long heapBytes) {
         return Math.max(heapBytes / 4, Math.min(heapBytes, (heapBytes - UNSHARED_BYTES) / 5 * 6));
     }
 

@@ -1,6 +1,5 @@
 package dev.millrace.cluster.shards;
 
-import java.util.ArrayList;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.storage.SealedFile;
@@ -15,6 +14,7 @@ import dev.millrace.cluster.view.Submission;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,7 +22,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -172,7 +172,8 @@ public final class TableHost implements Ticks.Listener, TableSource {
 
     @Override
     public boolean isStuckFor(BatchRef batch, Predicate<ShardId> shards) {
-        return view.catalog().tables().stream().anyMatch(info -> isStuck(info.id()) && readers.anyJoins(info, batch, shards));
+        return view.catalog().tables().stream()
+                .anyMatch(info -> isStuck(info.id()) && readers.anyJoins(info, batch, shards));
     }
 
     private boolean isStuck(int tableId) {

@@ -1,6 +1,5 @@
 package dev.millrace.cluster.tables;
 
-import java.util.function.Predicate;
 import dev.millrace.cluster.coverage.BatchRef;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.ClusterView;
@@ -13,6 +12,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -75,11 +75,16 @@ final class TableReaders {
 
     private List<Need> needsOf(TableInfo table) {
         List<QueryInfo> readers = of(table);
-        return needs.computeIfAbsent(table.id(), id -> readers.stream()
-                .flatMap(query -> map.stays(query).stream()
-                        .map(stay -> new Need(query.registration().streamId(), stay.shard(), map.foldsUntil(stay.shard(), query))))
-                .distinct()
-                .toList());
+        return needs.computeIfAbsent(
+                table.id(),
+                id -> readers.stream()
+                        .flatMap(query -> map.stays(query).stream()
+                                .map(stay -> new Need(
+                                        query.registration().streamId(),
+                                        stay.shard(),
+                                        map.foldsUntil(stay.shard(), query))))
+                        .distinct()
+                        .toList());
     }
 
     private List<QueryInfo> of(TableInfo table) {

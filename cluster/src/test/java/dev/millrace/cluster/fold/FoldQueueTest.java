@@ -1,6 +1,5 @@
 package dev.millrace.cluster.fold;
 
-import java.util.function.Predicate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.coverage.BatchRef;
@@ -13,6 +12,7 @@ import dev.millrace.cluster.view.TickBatch;
 import dev.millrace.engine.table.Tables;
 import dev.millrace.records.wire.Bytes;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
