@@ -6,12 +6,15 @@
 
 **Cause.** The sessions that earlier rows began are missing, so those windows are marked. A mark says nothing of keys, and an alarm holds back where missing rows could explain its verdict.
 
-**Fix.** The start is no longer a mark in the derived stream. The log records how long it is in doubt, in `StartDoubted`, and delivery marks the windows that start before then, for users only. So alarms judge as in 0.4.0, and their changes are marked.
+**Fix.** The start is no longer a mark in the derived stream. The log records how long it is in doubt, in `StartDoubted`, and delivery marks the windows that start before then, for users only. So in that gap alarms judge as in 0.4.0, and their changes are marked.
 A real gap in that time still holds them back. The engine marks only the steps, sessions, matches and holds that carry the doubt past its end.
 
 The same mistake was in the `lost` lines that a `SESSION` gave for one gap after a marked input. They are now [one notice](m3-marked-window-hides-a-match.md).
 
 An earlier attempt only made the alarm give `lost` lines while it held back. A third kind of mark in results would have changed stored windows, the log and every operator.
+
+**Still open.** A model testing this fix showed that a busy new `SESSION` holds the alarm back in its second gap, with `lost` lines. Release 0.4.0 misses that outage too, and has no line. A session that began in the first gap is marked by the engine,
+and the layers above take that for a real gap. No fix has been tried. One would lengthen `StartDoubted` to two gaps, and leave the sessions that end by then to it. `OwnStartMarksTest` is expected to fail.
 
 **Cost.** An alarm on too few sessions may raise in their first gap, with the mark. An empty window there has no line, like an empty partial one.
 
