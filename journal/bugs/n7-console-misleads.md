@@ -12,10 +12,12 @@
 | "Only this key" did not filter "Raised now" | The card did not know the choice | It does |
 | A confirmed Clear showed no sign that it was waiting | Only its failure was shown | It says so after a second, and shows the notice of an order that met no key |
 | On a phone, a key and its buttons were not in view together | The table scrolled sideways | Its rows wrap |
-| A key that was cleared by hand on windows stayed listed, and then came off the count twice | A reading lacks it at once, and its row follows at the window's end | An order calls for a new reading, and a clear of a key that is not raised is skipped |
+| A key that was cleared by hand on windows came off the count twice | A reading lacks it at once, and its row follows at the window's end | A clear of a key that is not raised is skipped |
 | In a large outage, an alarm's page listed none of two chosen keys | Only a lone choice was kept among the 10,000 rows | All are |
 
 The address can now give any `range`, and keeps the search of alarms. Spaces in a value, and an empty text, are shown.
+
+**Not fixed.** Such a key can stay listed until its window ends. Reading again as soon as the order was answered did not help, probably since the order's epoch had yet to close.
 
 **Tests.** Five cases of `choices.test.js` and `searches.test.js`, and one of `tokens.test.js` that also tries orders under each role on a secure node. They run in a real browser.
 

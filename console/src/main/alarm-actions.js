@@ -104,7 +104,7 @@ export class AlarmActions {
     }
     this.draw();
     if (this.#dialog.open) {
-      act(ACTIONS[this.#asked.title], this.#asked.entry).then(() => this.#alarms.readAgain());
+      act(ACTIONS[this.#asked.title], this.#asked.entry);
     }
   }
 

@@ -98,15 +98,10 @@ export class Alarms {
     } else if (!this.#feed) {
       this.#feed = new Feed(this.#cluster, this);
     } else if (version !== this.#version || this.#lacksRows() || this.#lacksShelves()) {
-      this.readAgain();
+      this.#cursors = null;
+      this.#feed.reconnect();
     }
     this.#version = version;
-  }
-
-  /** On windows, only a new reading shows an order's effect before the window ends. */
-  readAgain() {
-    this.#cursors = null;
-    this.#feed?.reconnect();
   }
 
   close() {
