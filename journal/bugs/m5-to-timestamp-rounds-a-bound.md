@@ -12,6 +12,10 @@ If both sides are rounded, their microseconds are compared. That replaces the re
 
 A column holds milliseconds, like `timestamptz(3)`. So a time is still rounded or cut where it becomes one: in a record, a cast of text, a subquery's results, an aggregate or a group's key. An interval that is divided by an integer truncates, as every `BIGINT` does.
 
+A model then compared 1,144 generated comparisons with PostgreSQL's. It found that the fix looked through a cast to `TIMESTAMP(3)`, and made a time NULL if its microseconds overflowed. Both now take the rounded time.
+
+**Still open.** Four of those differed, where a difference of times became a `DOUBLE` beside a scaled interval. `Microseconds` does not follow a value into a `DOUBLE`, and that has not been tried. `FineTimesTest` has the marked test.
+
 **Cost.** A few more operations for each row in such a comparison. What is plainly whole, such as `TO_TIMESTAMP(ms / 1000.0)`, is planned as before. A running query keeps its plan.
 
 **Tests.** `FineTimesTest`, `FunctionsTest.edges` and `WhereFeaturesMeetTest.aBoundFromToTimestampKeepsItsPartsOfAMillisecond`.

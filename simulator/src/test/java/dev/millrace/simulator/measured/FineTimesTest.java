@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.testkit.KnownBug;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -15,6 +17,7 @@ final class FineTimesTest {
             1 | x FROM s WHERE ts >= TO_TIMESTAMP(y)
             1 | x FROM (SELECT x, ts, TO_TIMESTAMP(x) AS t FROM s) WHERE t = ts
             1 | x FROM s WHERE ts + INTERVAL '1 s' * (x - y) > ts
+            1 | x FROM s WHERE ts < ts + INTERVAL '1 s' * x * 10000
             0 | x FROM s JOIN prices ON since = TO_TIMESTAMP(x)
             1 | x FROM s JOIN prices ON since = TO_TIMESTAMP(y)
             1 | TO_TIMESTAMP(x) > MAX(ts) AS later FROM TUMBLE(s, accepted_at, INTERVAL '1 s') GROUP BY window_end, TO_TIMESTAMP(x) HAVING TO_TIMESTAMP(x) = MAX(ts)
@@ -29,6 +32,14 @@ final class FineTimesTest {
         desk.world.runFor(3_000);
 
         assertThat(Desk.only(ResultLine.Window.class, desk.follow(new Cursor("q", 0L))))
+                .as("windows")
                 .hasSize(windows);
+    }
+
+    @Test
+    @KnownBug(value = "M5", shows = "windows")
+    void soDoesADifferenceOfTimesThatIsAddedToAScaledInterval() {
+        aComputedTimeComparesByItsMicroseconds(
+                1, "x FROM s WHERE (TO_TIMESTAMP(x) - ts) + 0.5 * INTERVAL '2 s' > INTERVAL '1 s'");
     }
 }

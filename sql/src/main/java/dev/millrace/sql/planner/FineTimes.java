@@ -113,10 +113,14 @@ final class FineTimes {
         };
     }
 
+    /** A time whose microseconds overflow, such as one that stands for never, stays as it was rounded. */
     private Expr whole(Expr rounded, boolean roundsUp) {
         return rounded instanceof Expr.LongLiteral constant
                 ? new Expr.LongLiteral(constant.value() + (roundsUp ? 1 : 0), constant.type())
-                : Microseconds.toMillis(Objects.requireNonNull(microseconds.of(rounded)), roundsUp, rounded.type());
+                : Calls.orElse(
+                        Microseconds.toMillis(
+                                Objects.requireNonNull(microseconds.of(rounded)), roundsUp, rounded.type()),
+                        rounded);
     }
 
     private @Nullable Expr knownMicrosOf(Expr value) {
