@@ -14,4 +14,6 @@ The floor is a choice between those figures, and is not exact. Such a query stay
 
 **Test.** `FoldLimitsTest.plainTotalsStayBesideHeavyFoldsAndAfterThoseHaveLeft`, which failed before. Two older tests there used a plain `SUM` as their costly query, and now use one with two aggregates.
 
-**Cost.** A batch whose work is mostly plain totals may take 2 s of CPU before it is given up, where it had 150 ms.
+**The first fix hid costly queries.** The floor also decided whether a load was broad. A model testing it found that one block of cheap rows then forgave a costly query's debt, so that it was never split off. The floor now decides only who leaves.
+
+**Cost.** A batch of plain totals that takes over 150 ms is still given up once. Nobody is blamed, and it is folded again with no limit of time.

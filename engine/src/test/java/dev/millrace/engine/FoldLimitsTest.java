@@ -89,7 +89,7 @@ class FoldLimitsTest {
         assertThat(blamed(overflowOf(Lane.WHOLE_SECONDS, meters(600_000)))).containsExactlyInAnyOrderElementsOf(heavy);
 
         heavy.forEach(id -> graph.end(id, NOW));
-        assertThat(fold(Lane.WHOLE_SECONDS, meters(600_000)).overflow()).isNull();
+        assertThat(blamed(overflowOf(Lane.WHOLE_SECONDS, meters(600_000)))).isEmpty();
     }
 
     @Test

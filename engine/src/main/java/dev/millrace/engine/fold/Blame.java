@@ -49,9 +49,12 @@ final class Blame {
 
     /** The least amount of a fold that stands out: by its share of all the work, or by what it costs for each row that is read. */
     long leastCostly(double workForARow) {
-        double leastForARow = Math.max(
-                CHEAP_FOR_A_ROW, Math.min(DOMINANT_SHARE * workForARow, (double) WorkAllowance.COSTLY_FOR_A_ROW));
-        return (long) (total() * leastForARow / workForARow);
+        return (long) (total() * Math.min(DOMINANT_SHARE, WorkAllowance.COSTLY_FOR_A_ROW / workForARow));
+    }
+
+    /** The least amount of one that is also worth a fork. */
+    long leastToLeave(double workForARow) {
+        return Math.max(leastCostly(workForARow), (long) (total() * CHEAP_FOR_A_ROW / workForARow));
     }
 
     long totalBelow(long least) {

@@ -110,7 +110,7 @@ final class Overwork {
 
     /** Leaves the cheap folds out of the blame, unless so many rows would be too much for them alone. */
     void spareTheCheap(double workForARow, long rows) {
-        long least = blame.leastCostly(workForARow);
+        long least = blame.leastToLeave(workForARow);
         if (workForARow * rows * blame.totalBelow(least)
                 <= (double) WorkAllowance.MOST_FOR_A_BROAD_BATCH * blame.total()) {
             blame.forgetBelow(least);
