@@ -26,3 +26,8 @@ A large array still finds no stretch now and then, and is tried again.
 **Cost.** Under 240 MiB of heap, queues and caches are smaller: by 4% on 200 MiB, and 40% on 80 MiB. The launcher starts Java once more for a node, which takes some tens of milliseconds.
 
 **Tests.** `SmallerHeapTest`, on real nodes, takes about 90 s, and failed only in some runs. `LauncherHeapTest` has the regions.
+
+## Tables (open)
+
+A model testing the fix restarted a node on 80 MB with a table of 600,000 rows. It exited with code 3 at every start, so the table could not even be dropped. A saved table is decoded whole, with no regard to the account.
+It could be left behind, as one is whose change in the log does not fit. That has not been tried. `SmallerHeapTest.norAsItLoadsItsTables` shows it.

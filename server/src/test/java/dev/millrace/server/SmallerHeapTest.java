@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.server.runtime.Address;
 import dev.millrace.server.runtime.FreePorts;
+import dev.millrace.testkit.KnownBug;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -59,6 +60,27 @@ class SmallerHeapTest {
             postUntilTaken("/v1/streams/r/records", "k,t\n0,x\n");
             Thread.sleep(200);
         }
+        assertAllOutliveASmallHeap();
+    }
+
+    @KnownBug(value = "C50", heapMib = 256, shows = "the codes with which nodes exited", race = true)
+    @Test
+    void norAsItLoadsItsTables() throws Exception {
+        startAll("-Xmx1200m");
+        postUntilTaken("/v1/sql", "CREATE TABLE m (k BIGINT PRIMARY KEY, t VARCHAR)");
+        for (int first = 0; first < 100_000; first += 5_000) {
+            postUntilTaken(
+                    "/v1/tables/m/rows",
+                    IntStream.range(first, first + 5_000)
+                            .mapToObj(k -> k + "," + k + "x".repeat(800))
+                            .collect(Collectors.joining("\n", "k,t\n", "\n")));
+        }
+        Thread.sleep(SPLIT_AND_SAVED_MS);
+
+        assertAllOutliveASmallHeap();
+    }
+
+    private void assertAllOutliveASmallHeap() throws IOException, InterruptedException {
         killAll();
 
         startAll("-Xmx80m");
@@ -94,7 +116,7 @@ class SmallerHeapTest {
 
     private void postUntilTaken(String path, String body) throws InterruptedException {
         HttpRequest request = HttpRequest.newBuilder(URI.create("http://" + addresses.get(0) + path))
-                .header("Content-Type", path.endsWith("records") ? "text/csv" : "text/plain")
+                .header("Content-Type", path.endsWith("sql") ? "text/plain" : "text/csv")
                 .POST(HttpRequest.BodyPublishers.ofString(body))
                 .build();
         while (!isTaken(request)) {
