@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.engine.table.Tables;
 import dev.millrace.records.wire.Bytes;
+import dev.millrace.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -90,6 +91,19 @@ class FoldLimitsTest {
 
         heavy.forEach(id -> graph.end(id, NOW));
         assertThat(blamed(overflowOf(Lane.WHOLE_SECONDS, meters(600_000)))).isEmpty();
+    }
+
+    @KnownBug(value = "H21", shows = "an overflow for the costly fold")
+    @Test
+    void oneFoldThatNeedsMoreThanACoreIsBlamed() {
+        graph.limitTo(new FoldLimits(LIMIT, true, 2000, FoldLimits.UNTIMED, () -> false));
+        add("SELECT SUM(" + joined(50, " + ", i -> "POWER(x + k, 1." + i + ")") + ")" + SECOND + "GROUP BY window_end");
+
+        assertThat(IntStream.range(0, 200)
+                        .anyMatch(
+                                batch -> fold(Lane.WHOLE_SECONDS, meters(2000)).overflow() != null))
+                .as("an overflow for the costly fold")
+                .isTrue();
     }
 
     @Test
