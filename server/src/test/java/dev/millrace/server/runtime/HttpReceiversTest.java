@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.SinkTarget;
+import dev.millrace.testkit.KnownBug;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -50,6 +51,13 @@ class HttpReceiversTest {
     @Test
     void soIsAnAnswerThatIsNoHttp() throws Exception {
         assertThat(refusalAfter("SSH-2.0-OpenSSH").orElseThrow()).contains("does not speak HTTP");
+    }
+
+    @KnownBug(value = "N23", shows = "answered 103")
+    @Test
+    void anInterimAnswerIsPassedOver() throws Exception {
+        assertThat(refusalAfter("HTTP/1.1 103 Early Hints\r\n\r\nHTTP/1.1 200 OK\r\nContent-Length: 0"))
+                .isEmpty();
     }
 
     private static Optional<String> refusalAfter(String head) throws Exception {
