@@ -43,3 +43,58 @@ New tests are left out, and so are files that only gained tests.
 | `choices.test.js`, `MqttInTest` | A test and a fixture moved to other files. The test gained cases | As strict |
 | `AccessTest`, `BackupCommandTest`, `InboxTest`, `KafkaOutageTest`, `LostPiecesTest`, `ParentChoiceTest`, `PeerNetworkTest`, `PlacementControllerTest`, `ProtocolTest`, `RetainedBytesTest`, `SpillRuleTest`, `ZonedDaysTest`, and the fakes | They follow new signatures, a reworded message and a longer greeting | As strict |
 | `NodeProcess`, `World` | A bug that a real node would contain still fails a simulation | As strict |
+
+## Changes after c2e4d064
+
+A model that wrote none of these changes read each one, up to 94b743da. The verdicts come from reading. Only the deleted seeds and the outside judge were run.
+New tests are left out, and so are files that only gained tests. `check` is unchanged.
+
+**No `@KnownBug` mark was added to a test that passed at c2e4d064.** N22's is on a newer test, which passed until its fix was undone. The other new marks are on new tests.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `SimulationTest`, K29's four marked tests | Deleted. `TinyHeapTest` shows the share for folds, and must fail | Stricter for folds, and **looser** otherwise. Two of the four still show their bug, with seeds 482 and 1523. In 1523 a query that keeps its values is stopped. That is now called a limit, and has no test or known issue, though `NO_KEPT_VALUES` still avoids it. The other seven seeds pass, and could have stayed unmarked. Nothing shows that windows still need their allowance |
+| `SimulationTest`, W79's seed | Deleted. `ClockStepTest` has six cases that must pass | Stricter. The seed passes |
+| The outside `judge.py` | After an address's late request, even one with no reply, each stall within 15 s begins the wait again | **Looser**, by a rule that the manual gained in the same commit. It excuses 298 lines of the kept history, in 7 more seconds. Any fault or slow request counts as a stall, so it could hide needless marks for 16 s after the last. It ignores the exception for an address that was late before |
+| The outside `plant.py` | A `lost` line after every wait has ended | It is caught in the kept history, and missed if the wait is made endless. It lies 25 s past the run's end, so it would not show a wait that is 20 s too long. Every second of that run has some cause for a mark |
+| P25 | Rows from before a step, session or pattern began are a cause for a mark | **A weaker promise**, and not noted as an exception. It follows a documented rule |
+| `MissedOutagesTest.anAlarmOverANewPattern...` | Its two changes must be marked, where they had to be unmarked | Follows that rule, and is still exact. But it now demands needless marks: a match of one row cannot have begun earlier, and its `WITHIN` is a day |
+| `SerialLayers` | A key's first row may have a mark under `LAG`, as under `INCREASE` | **Looser**, and nine new seeds had failed without it. It follows that rule, but allows the mark however late the key first comes |
+| `Stacked` | A session's mark needs a cause, and one that draws on a marked window must have it. A session may get a `lost` notice near a doubt | Stricter on marks. A little **looser** on notices, by a documented rule: it allows that notice, and does not demand it |
+| `FoldLimitsTest`, two tests | The costly query has two aggregates, not one | A changed workload, for the documented floor of 20 units a row. Still exact, but **looser** in what it wants: a slow plain `SUM` is no longer blamed |
+| `DoubtPropertyTest`, `Told`, `RandomStack` | Moved and rewritten, with more troubles and consumers, and no exception for M3 | Stricter on the whole, and a little **looser** in two ways. A pattern's window may lack matches that could have begun before it did. An undisturbed run may have warnings that begin by its start |
+| `TestbedTest` | Only late probes before the first mark, or a slow acknowledgment, excuse marks | Stricter. Later marks are not tied to a stall, and a slow acknowledgment at any time excuses all |
+| `Likeness`, `StandbySimulationTest`, `Reference` | Windows past a later stop of the source must equal the serial run | Stricter. Their marks are not compared, and it passes if there are none |
+| `Posted` | Repeats within a move of the cursor count. No raise may be resolved without a cause, and only the stop of the sink's own query excuses that | Stricter |
+| `SinksTest`, two tests of Alertmanager | The wait of 5 s is gone | Stricter |
+| `SilentNodeTest` | The unmarked pause is 300 ms, not 280. Only a leader's notice may begin 80 ms into the stall | Stricter |
+| `api.py`, the drills, `readers.py` | A `delayed` notice is routine only after faults | Stricter. `Steady` always allows one |
+| `checks/notices.py`, `serial.py` | A new reader's earlier rows go by steps of 200 ms on a watermark that follows the data | As strict: the comparison is still exact, though it tries more bounds. The manual gained the rule with it |
+| P101, P102 | A retry is always the same. A post that would fire a shelved key is not retried | Stricter. The remaining exception has moved to P102, so such a post's other alerts can still come under two keys |
+| P40 | It no longer names C50 as an exception | Stricter, though C50 is open again for tables |
+| P62, P95, P120 | P62's exception is now only E8, and P95 has none. P120 promises one more notice | Stricter |
+| `SmallerHeapTest` | C50's mark is gone, and so is the size of the collector's regions | Stricter. The flags follow the launcher's for a small heap. The new marked test for tables is a race |
+| `SeriesRuleTest` | One of E8's marks is gone, and its case runs at level 8. G31's marked test is deleted | Stricter. `RepeatedPointsTest` takes G31's place |
+| `FileDiskTest`, `RepeatedRequestsTest`, `MovedKeysTest`, `MqttFaultsTest` | G12's old case must pass, and a narrower one is marked. The marked cases of H14, G32 and G34 are the same, under new names or helpers | Stricter for G12, and as strict for the rest |
+| `PagingTest.soIsOneOfADroppedAlarm...` | N3's mark is gone. Its Alertmanager now lists its alerts, and it has more keys | Stricter. No test is left for that case behind a proxy that passes only posts, where the alert fires until it lapses |
+| `WhereFeaturesMeetTest` | The marks M3, M4 and M5 are gone. M4's two tests are one, which wants a marked raise in place of `lost` lines | Stricter, and follows a documented rule |
+| `StatedProgressTest` | G35's mark is gone. A second window past a silent source must be marked too | Follows the documented rule, and is still exact |
+| `AwkwardNodesTest`, `NoticeBoundsTest` | The marks H12 and W66 are gone | Stricter |
+| `DoubtfulFileTimesTest` | `2027-01-31 04:00-05:00` must be refused, where it had to be read | Follows a changed, documented rule. Files that spell offsets so now need `--zone` |
+| `PostgresZonesTest` | The refusal of `NULLIF` with parts of a millisecond is deleted | As strict: that is now computed, and `FunctionsTest` checks its value |
+| `BackupCommandTest`, `KafkaInStopTest`, `MqttFaultsTest`, `ExtremeValuesTest`, `FunctionsTest`, `OutdatedQueriesTest` | More cases and assertions | Stricter |
+| `ExportListenerTest`, `FoldQueueTest`, `HttpReceiversTest`, `MergeTest`, `SpillRuleTest`, `TransactionTest`, and the fakes | They follow new signatures, or gained helpers | As strict. `AlertmanagerModel` now takes an alert with no dates, as Alertmanager does |
+
+### The earlier looser rows
+
+| Row | Now |
+|---|---|
+| `SinksTest` | Tight again |
+| `Posted` | Tight again in all three ways |
+| P101 | Tight again, but for a post that would fire a shelved key |
+| `Likeness` | Tight for wrong rows. It would miss wrong marks, or the lack of all those windows |
+| `TestbedTest` | Slow results excuse nothing. The calm's samples go unchecked only after a very slow acknowledgment |
+| The races | Five of `SimulationTest`'s six are deleted, and `SmallerHeapTest`'s must pass. D3's seed, `ColdStartTest` and `CrowdTest` remain, and C50 has a new one |
+| `SilentNodeTest` | Still **looser** on delay, on pauses of 300 to 360 ms, and on the first 80 ms of a leader's notice |
+
+After this review, K29's two seeds were put back, P25's new cause was noted as an exception, and P40 names C50 again.

@@ -2,11 +2,13 @@ package dev.millrace.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.simulator.history.Allowance;
 import dev.millrace.simulator.history.ShardEvents;
 import dev.millrace.simulator.workload.Workload;
 import dev.millrace.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -109,5 +111,20 @@ class SimulationTest {
 
         assertThat(Simulation.run(seed, second::add)).isEqualTo(Simulation.run(seed, first::add));
         assertThat(second).isEqualTo(first).isNotEmpty();
+    }
+
+    /** This seed draws a share for folds that is smaller than one graph's scratch space. */
+    @Test
+    @Execution(ExecutionMode.CONCURRENT)
+    @KnownBug(value = "K29", shows = "bytes of FOLDS", race = true)
+    void foldsKeepToTheirShareOfATinyMemory() {
+        Simulation.runWithout(Set.of(Allowance.UNCOUNTED_STEPS), 482, line -> {});
+    }
+
+    @Test
+    @Execution(ExecutionMode.CONCURRENT)
+    @KnownBug(value = "K29", shows = "no node has room for its state", race = true)
+    void aQueryThatKeepsItsValuesIsNotStoppedOnATinyHeap() {
+        Simulation.runWithout(Set.of(Allowance.NO_KEPT_VALUES), 1523, line -> {});
     }
 }
