@@ -352,6 +352,7 @@ final class OpenSubscription implements Subscription {
 
     /** Runs about every 100 ms. */
     void beat() {
+        outbox.beat();
         if (outbox.isLate()) {
             legs.detach();
             twinLegs.detach();
