@@ -7,6 +7,7 @@ import dev.millrace.cluster.view.Sinks;
 import dev.millrace.simulator.fleet.Host;
 import dev.millrace.simulator.fleet.Webhooks;
 import dev.millrace.simulator.fleet.Webhooks.Answer;
+import dev.millrace.testkit.KnownBug;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -169,6 +170,16 @@ class PagingTest {
     @Test
     void soIsOneThatClearedWhileThereWasNoSink() {
         listAlerts();
+        clearWhileThereIsNoSink();
+    }
+
+    @Test
+    @KnownBug(value = "N3", shows = "other keys that fire")
+    void soItIsBehindAProxyThatPassesOnlyPosts() {
+        clearWhileThereIsNoSink();
+    }
+
+    private void clearWhileThereIsNoSink() {
         desk.sql(ON_RECORDS + PAGE);
         raise(IntStream.of(1, 2));
         run(5000);
