@@ -63,6 +63,9 @@ final class SerialAlarm {
     private AlarmSpec spec;
     private boolean changesSawGap;
 
+    /** Where the earliest hold or silence began that a change in this result rests on. */
+    private long timedSince = Long.MAX_VALUE;
+
     /** Whether a hold has been broken in this result that the cluster's own delay may have cut short. */
     private boolean missedChange;
 
@@ -282,7 +285,7 @@ final class SerialAlarm {
         } else if (state != null) {
             keys.remove(k);
             if (state.raised) {
-                change(state, since - 1);
+                turn(state, since - 1);
             }
         }
     }
@@ -341,6 +344,11 @@ final class SerialAlarm {
     }
 
     private void change(KeyState state, long now) {
+        timedSince = Math.min(timedSince, state.since);
+        turn(state, now);
+    }
+
+    private void turn(KeyState state, long now) {
         state.raised = !state.raised;
         state.toClear = false;
         state.timing = false;
@@ -360,6 +368,8 @@ final class SerialAlarm {
         if (!changes.isEmpty() || missedChange) {
             List<@Nullable Object> values = new ArrayList<>();
             changes.forEach(values::addAll);
+            changesSawGap |= life.spec().window() == null && history.hasDoubtIn(timedSince, end);
+            timedSince = Long.MAX_VALUE;
             results.add(new Reference.Result(life, end, changes.size(), values, changesSawGap || missedChange));
             missedChange = false;
             changesSawGap = false;
