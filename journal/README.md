@@ -98,6 +98,7 @@ Each file records one design decision: the problem, what was tried and measured,
 - [promise-check-0.3.0](promise-check-0.3.0.md): Promise checks for 0.3.0
 - [promise-check-0.4.0](promise-check-0.4.0.md): A promise check of 0.4.0
 - [promise-check-0.5.0](promise-check-0.5.0.md): A promise check of 0.5.0
+- [promise-check-0.5.0-again](promise-check-0.5.0-again.md): A second, with clocks, full disks, racks and TLS
 - [promise-checker](promise-checker.md): A second, black-box checker
 - [promises-again](promises-again.md): Checking every promise again
 - [prompt-in-overload](prompt-in-overload.md): Keeping accepted records prompt in an overload
