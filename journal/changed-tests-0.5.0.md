@@ -98,3 +98,4 @@ New tests are left out, and so are files that only gained tests. `check` is unch
 | `SilentNodeTest` | Still **looser** on delay, on pauses of 300 to 360 ms, and on the first 80 ms of a leader's notice |
 
 After this review, K29's two seeds were put back, P25's new cause was noted as an exception, and P40 names C50 again.
+A second model read the later change to `SerialAlarm`, which expects a mark on a hold that overlaps a loss. It follows a documented rule, and is as strict, since marks are still compared exactly.

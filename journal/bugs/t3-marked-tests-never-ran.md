@@ -7,7 +7,7 @@ The outside judge crashed with a `KeyError` on a query that has no name.
 
 **Fix.** `./check` has two more parts. `known-bugs` runs each marked test, which must fail with the words in its mark. `faults` runs the promise checker on three real nodes through kills and pauses. `KnownBugTest` has each outcome.
 
-At first two of seven runs of `faults` failed `late_rows_are_told_in_every_layer`. In both, a new reader's first notice left out a row that reaches none of its windows. The judge grouped earlier rows by their second, and the product by their step. With the judge on steps too, 12 runs in a row passed at loads of 30 to 80. CI does not run it yet.
+At first two of seven runs of `faults` failed `late_rows_are_told_in_every_layer`. In both, a new reader's first notice left out a row that reaches none of its windows. The judge grouped earlier rows by their second, and the product by their step. With the judge on steps too, 12 runs in a row passed at loads of 30 to 80. It is now one of the parts that CI runs.
 
 Five of the six tests that only replay a seed no longer showed their bugs, since any change moves a seed's course. K29 and W79 now have scenes of their own.
 
