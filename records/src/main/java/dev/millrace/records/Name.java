@@ -52,9 +52,19 @@ public record Name(String written, boolean quoted) {
         return quoted ? '"' + written.replace("\"", "\"\"") + '"' : written;
     }
 
+    /** The names that {@link #find} tries for this text, in order. They may be the same. */
+    public static List<Name> foundBy(String text) {
+        return List.of(new Name(text, true), unquoted(text));
+    }
+
     /** Looks up text that had no way to be quoted, as in a URL or a CSV header: as it is first, then ignoring case. */
     public static <T> @Nullable T find(Map<String, T> byKey, String text) {
-        T exact = byKey.get(text);
-        return exact != null ? exact : byKey.get(unquoted(text).key());
+        for (Name name : foundBy(text)) {
+            T found = byKey.get(name.key());
+            if (found != null) {
+                return found;
+            }
+        }
+        return null;
     }
 }

@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * Sorts out a subscription's names whose queries have ended. One that the catalog has forgotten is awaited: when it gets a query again,
@@ -28,8 +27,8 @@ record AwaitedNames(List<Cursor> known, Set<String> forgotten) {
         byAbsence.getOrDefault(true, List.of()).forEach(cursor -> checkNoneWasMissed(cursor, catalog));
         List<Cursor> known = byAbsence.getOrDefault(false, List.of());
         Set<String> forgotten = byAbsence.getOrDefault(true, List.of()).stream()
-                .flatMap(cursor ->
-                        Stream.of(cursor.name(), Name.unquoted(cursor.name()).key()))
+                .flatMap(cursor -> Name.foundBy(cursor.name()).stream())
+                .map(Name::key)
                 .collect(Collectors.toSet());
         return new AwaitedNames(known.isEmpty() ? cursors : known, forgotten);
     }
@@ -45,21 +44,29 @@ record AwaitedNames(List<Cursor> known, Set<String> forgotten) {
 
     private static void checkNoneWasMissed(Cursor cursor, Catalog catalog) {
         Long after = cursor.after();
-        if (after == null) {
-            return;
-        }
-        long reached = Math.max(after, Objects.requireNonNullElse(cursor.noticesAfter(), 0L));
-        long life = Objects.requireNonNullElse(cursor.life(), Cursor.ANY_LIFE);
-        Name quoted = new Name(cursor.name(), true);
-        Name name = catalog.rememberedLives(quoted).isEmpty() ? Name.unquoted(cursor.name()) : quoted;
-        if (Lives.forgottenAfter(name, life, reached, catalog) != null
-                || catalog.rememberedLives(name).stream()
-                        .filter(Start::givesResults)
-                        .anyMatch(later -> later.startsAt() > (life == Cursor.ANY_LIFE ? reached : life))) {
+        if (after != null && namesOf(cursor, catalog).stream().anyMatch(name -> hasMissed(cursor, after, name, catalog))) {
             throw new MillraceException(
                     ErrorCode.PAST_RETENTION,
                     "the results of a later query named " + cursor.name()
                             + ", if it had any, are past its retention, and were deleted");
         }
+    }
+
+    /** The name that had the cursor's life. If none is known to, it may be any that its text finds. */
+    private static List<Name> namesOf(Cursor cursor, Catalog catalog) {
+        List<Name> all = Name.foundBy(cursor.name());
+        List<Name> own = all.stream()
+                .filter(name -> catalog.rememberedLives(name).stream().anyMatch(life -> Start.isOf(cursor, life)))
+                .toList();
+        return own.isEmpty() ? all : own;
+    }
+
+    private static boolean hasMissed(Cursor cursor, long after, Name name, Catalog catalog) {
+        long life = Objects.requireNonNullElse(cursor.life(), Cursor.ANY_LIFE);
+        long reached = Math.max(after, Objects.requireNonNullElse(cursor.noticesAfter(), 0L));
+        return Lives.forgottenAfter(name, life, after, catalog) != null
+                || Lives.after(name, life, catalog).stream()
+                        .filter(Start::givesResults)
+                        .anyMatch(later -> life != Cursor.ANY_LIFE || later.startsAt() > reached);
     }
 }

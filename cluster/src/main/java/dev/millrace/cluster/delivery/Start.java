@@ -80,7 +80,7 @@ record Start(Cursor cursor, List<QueryInfo> lives, long after, boolean fromNow) 
         return !life.registration().keepsLatestRows();
     }
 
-    private static boolean isOf(Cursor cursor, QueryInfo life) {
+    static boolean isOf(Cursor cursor, QueryInfo life) {
         return Objects.equals(cursor.life(), life.startsAt());
     }
 

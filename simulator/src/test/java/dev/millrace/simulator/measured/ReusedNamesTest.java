@@ -95,11 +95,12 @@ final class ReusedNamesTest {
                 .matches(notice -> isLossOf(notice, droppedBy - 5_000) && notice.to() <= droppedBy);
     }
 
-    @Test
-    void windowsThatWouldOverlapTheDroppedQuerysAreToldAsMissing() {
-        Desk desk = new Desk(streamDelayedBy(15) + "CREATE QUERY q " + ARRIVALS);
+    @ParameterizedTest
+    @ValueSource(strings = {COUNT, "AS SELECT n FROM arrivals UNION ALL SELECT n FROM counts"})
+    void windowsThatWouldOverlapTheDroppedQuerysAreToldAsMissing(String select) {
+        Desk desk = new Desk(streamDelayedBy(15) + "CREATE QUERY q " + ARRIVALS + "CREATE QUERY arrivals " + ARRIVALS + "CREATE QUERY counts " + COUNT);
         List<ResultLine> lines = desk.follow(new Cursor("q", 0L));
-        desk.sql("DROP QUERY q; CREATE QUERY q " + COUNT);
+        desk.sql("DROP QUERY q; CREATE QUERY q " + select);
         long stamp = desk.now() - 5_000;
         desk.send(stamp);
         desk.world.runFor(18_000);
