@@ -54,7 +54,7 @@ Many rest on runs 10 and 11 alone, and so on 82cfe267. Only run 12 checked P8 an
 ## Not checked
 
 All the others. They include delay and scale, the causes of marks (P25), `Prefer: wait` (P152), connectors, sinks, the console, `apply` and upgrades. No run had a power cut, or more than six nodes.
-Run 17 lost no disk, but had one `lost` notice, for a name that was dropped and created again. Its cause was not traced.
+Run 17 lost no disk, but had one `lost` notice, for a name that was dropped and created again. It was [traced later](bugs/lost-notice-of-a-recreated-reader.md), and is true.
 
 ## Failures of the project's own checks
 

@@ -44,7 +44,8 @@ record AwaitedNames(List<Cursor> known, Set<String> forgotten) {
 
     private static void checkNoneWasMissed(Cursor cursor, Catalog catalog) {
         Long after = cursor.after();
-        if (after != null && namesOf(cursor, catalog).stream().anyMatch(name -> hasMissed(cursor, after, name, catalog))) {
+        if (after != null
+                && namesOf(cursor, catalog).stream().anyMatch(name -> hasMissed(cursor, after, name, catalog))) {
             throw new MillraceException(
                     ErrorCode.PAST_RETENTION,
                     "the results of a later query named " + cursor.name()

@@ -1,14 +1,14 @@
 package dev.millrace.simulator.measured;
 
-import dev.millrace.cluster.delivery.ResultLine;
-import org.junit.jupiter.api.Test;
-import java.util.stream.IntStream;
-import java.util.stream.Collectors;
-import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.millrace.cluster.delivery.Cursor;
+import dev.millrace.cluster.delivery.ResultLine;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -102,7 +102,8 @@ final class EndedNamesTest {
     }
 
     private static long create(Desk desk, String head, String select) {
-        Long startsAt = desk.sql("CREATE " + head + ") AS SELECT " + select).get(0).startsAt();
+        Long startsAt =
+                desk.sql("CREATE " + head + ") AS SELECT " + select).get(0).startsAt();
         desk.world.runFor(500);
         return Objects.requireNonNull(startsAt);
     }

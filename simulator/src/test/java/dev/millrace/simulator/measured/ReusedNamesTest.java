@@ -98,7 +98,8 @@ final class ReusedNamesTest {
     @ParameterizedTest
     @ValueSource(strings = {COUNT, "AS SELECT n FROM arrivals UNION ALL SELECT n FROM counts"})
     void windowsThatWouldOverlapTheDroppedQuerysAreToldAsMissing(String select) {
-        Desk desk = new Desk(streamDelayedBy(15) + "CREATE QUERY q " + ARRIVALS + "CREATE QUERY arrivals " + ARRIVALS + "CREATE QUERY counts " + COUNT);
+        Desk desk = new Desk(streamDelayedBy(15) + "CREATE QUERY q " + ARRIVALS + "CREATE QUERY arrivals " + ARRIVALS
+                + "CREATE QUERY counts " + COUNT);
         List<ResultLine> lines = desk.follow(new Cursor("q", 0L));
         desk.sql("DROP QUERY q; CREATE QUERY q " + select);
         long stamp = desk.now() - 5_000;
