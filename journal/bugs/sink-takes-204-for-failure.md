@@ -6,7 +6,7 @@
 
 **Cause.** The JDK's asynchronous client fails such an exchange before it shows the status to any handler.
 
-**Fix.** At first that failure was told by its message, and counted as a 204. Sinks now use the blocking client, for [N3](n3-cleared-keys-go-on-firing.md), and that takes such an answer.
+**Fix.** At first that failure was told by its message, and counted as a 204. Sinks now use a blocking client, for [N3](n3-cleared-keys-go-on-firing.md), and that takes such an answer.
 
 **Test.** `HttpReceiversTest`.
 

@@ -1,10 +1,12 @@
 package dev.millrace.server.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchIOException;
 
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.SinkTarget;
-import dev.millrace.testkit.KnownBug;
+import java.io.ByteArrayOutputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -16,6 +18,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class HttpReceiversTest {
+    private static final String OK = "HTTP/1.1 200 OK\r\nContent-Length: 0";
+    private static final Bytes BODY = Bytes.of("[]".getBytes(StandardCharsets.UTF_8));
+
     @Test
     void aListEndsWhenItsReaderThrows() throws Exception {
         try (ServerSocket receiver = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
@@ -27,8 +32,7 @@ class HttpReceiversTest {
             try (Socket call = receiver.accept()) {
                 call.getOutputStream()
                         .write("HTTP/1.1 200 OK\r\nContent-Length: 9\r\n\r\n[".getBytes(StandardCharsets.UTF_8));
-                assertThat(new String(call.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
-                        .startsWith("GET /api/v2/alerts?key=k&filter=a%3Db ");
+                assertThat(sentUntilTheEnd(call)).startsWith("GET /api/v2/alerts?key=k&filter=a%3Db ");
                 listed.join();
             }
         }
@@ -53,26 +57,79 @@ class HttpReceiversTest {
         assertThat(refusalAfter("SSH-2.0-OpenSSH").orElseThrow()).contains("does not speak HTTP");
     }
 
-    @KnownBug(value = "N23", shows = "answered 103")
+    @ParameterizedTest
+    @ValueSource(ints = {100, 102, 103, 199})
+    void interimAnswersArePassedOver(int status) throws Exception {
+        String interim = "HTTP/1.1 " + status + " Wait\r\nLink: </a>\r\n\r\n";
+        assertThat(refusalAfter(interim + interim + OK)).isEmpty();
+        assertThat(refusalAfter(interim + "HTTP/1.1 500 No\r\nContent-Length: 0"))
+                .contains("its receiver answered 500");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "HTTP/1.0 200 OK\r\n\r\nuntil the end",
+                OK + "\r\nContent-Length: 0",
+                "HTTP/1.1 202\r\nContent-Length: 0",
+                "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nok\r\n0\r\nTrailer: x",
+                "HTTP/1.1 200 OK\r\nContent-Encoding: gzip\r\nContent-Length: 99\r\n\r\ncut short"
+            })
+    void aPostIsTakenWhateverFollowsItsStatus(String answer) throws Exception {
+        assertThat(refusalAfter(answer)).isEmpty();
+    }
+
     @Test
-    void anInterimAnswerIsPassedOver() throws Exception {
-        assertThat(refusalAfter("HTTP/1.1 103 Early Hints\r\n\r\nHTTP/1.1 200 OK\r\nContent-Length: 0"))
-                .isEmpty();
+    void aHeadThatWouldFillTheHeapIsRefused() throws Exception {
+        assertThat(refusalAfter(OK + "\r\nX: y".repeat(2000)).orElseThrow()).contains("does not speak HTTP");
+    }
+
+    @Test
+    void aConnectionThatTheReceiverHasClosedIsNotUsedAgain() throws Exception {
+        try (ServerSocket receiver = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            for (int post = 0; post < 3; post++) {
+                assertThat(refusalAfter(OK, receiver)).isEmpty();
+            }
+        }
+    }
+
+    @Test
+    void aPostThatHasGoneStaleNeverGetsItsLastByte() throws Exception {
+        try (ServerSocket receiver = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            ReceiverCall post = ReceiverCall.post(targetAt(receiver), "key", BODY, () -> true);
+            assertThatThrownBy(() -> post.make(status -> {}, bytes -> {}))
+                    .isInstanceOf(ReceiverCall.WithheldException.class);
+            try (Socket call = receiver.accept()) {
+                assertThat(sentUntilTheEnd(call)).endsWith("\r\n\r\n[");
+            }
+        }
+    }
+
+    /** A call that is given up ends with a reset. */
+    private static String sentUntilTheEnd(Socket call) {
+        ByteArrayOutputStream sent = new ByteArrayOutputStream();
+        var unused = catchIOException(() -> call.getInputStream().transferTo(sent));
+        return sent.toString(StandardCharsets.UTF_8);
+    }
+
+    private static SinkTarget targetAt(ServerSocket receiver) {
+        return new SinkTarget(SinkTarget.Format.JSON, "http://127.0.0.1:" + receiver.getLocalPort(), null);
     }
 
     private static Optional<String> refusalAfter(String head) throws Exception {
         try (ServerSocket receiver = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            SinkTarget target =
-                    new SinkTarget(SinkTarget.Format.JSON, "http://127.0.0.1:" + receiver.getLocalPort(), null);
-            CompletableFuture<Optional<String>> refusal =
-                    new HttpReceivers().post(target, "key", Bytes.of("[]".getBytes(StandardCharsets.UTF_8)));
-            try (Socket call = receiver.accept()) {
-                for (int next = 0; next != ']'; next = call.getInputStream().read()) {
-                    assertThat(next).isNotNegative();
-                }
-                call.getOutputStream().write((head + "\r\n\r\n").getBytes(StandardCharsets.UTF_8));
-                return refusal.join();
-            }
+            return refusalAfter(head, receiver);
         }
+    }
+
+    private static Optional<String> refusalAfter(String head, ServerSocket receiver) throws Exception {
+        CompletableFuture<Optional<String>> refusal = new HttpReceivers().post(targetAt(receiver), "key", BODY);
+        try (Socket call = receiver.accept()) {
+            for (int next = 0; next != ']'; next = call.getInputStream().read()) {
+                assertThat(next).isNotNegative();
+            }
+            call.getOutputStream().write((head + "\r\n\r\n").getBytes(StandardCharsets.UTF_8));
+        }
+        return refusal.join();
     }
 }
