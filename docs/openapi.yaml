@@ -362,7 +362,7 @@ paths:
       operationId: declareNodeLost
       summary: Stop waiting for a node whose data is gone
       x-roles: [admin]
-      parameters: [$ref: "#/components/parameters/Address"]
+      parameters: [$ref: "#/components/parameters/Address", $ref: "#/components/parameters/SentAt"]
       responses:
         "200": {$ref: "#/components/responses/Standing"}
         default: {$ref: "#/components/responses/Error"}
@@ -414,6 +414,7 @@ paths:
       operationId: acceptLoss
       summary: Go on without data of which every copy is gone
       x-roles: [admin]
+      parameters: [$ref: "#/components/parameters/SentAt"]
       responses:
         "200": {description: '{"accepted": true}', content: {application/json: {}}}
         default: {$ref: "#/components/responses/Error"}
@@ -509,6 +510,11 @@ components:
     ProducerId:
       {name: Producer-Id, in: header, description: With Producer-Seq it makes a retry safe, schema: {type: string}}
     ProducerSeq: {name: Producer-Seq, in: header, schema: {type: integer, format: int64, minimum: 0}}
+    SentAt:
+      name: Sent-At
+      in: header
+      description: When this try was sent. If that is over 2 s from the node's clock, the answer is a retryable 503 whose `Node-Time` header has that clock
+      schema: {type: integer, format: int64, minimum: 0}
     Prefer:
       name: Prefer
       in: header

@@ -1,23 +1,29 @@
-# H14: consent that waited in a paused node covered a later loss
+# H14: consent that was held up covered a later loss
 
-**Found by** a model fixing repeats of operators' commands, by reading.
+**Found by** a model fixing repeats of operators' commands, by reading. A model reviewing the first fix showed it again with a partition.
 
-**How it showed.** `accept-loss` reached a paused node. Two disks were lost later. The node woke, read the request, and the voters went on without their logs. `declare-lost` did the same to a later absence.
-Writing the test showed a second way, which needs no request to the paused node: nodes pass a declaration on to each other, and one that woke long after took it as new for another minute.
+**How it showed.** `accept-loss` waited in a paused node, or in its sender's kernel during a partition. Two disks were lost later. The request then arrived, and the voters went on without their logs. `declare-lost` did the same to a later absence.
+Nodes also pass a declaration on to each other, and one that came long after was taken as new for another minute.
 
 **Cause.** A command's number is remembered in the log, and with no leader nobody can ask the log. Nothing else told how old a word was.
 
-**Fix.** `Pauses` watches both of a node's clocks. For 8 s after the node has stood still for 2 s, it refuses both commands with a retryable 503, and ignores declarations that others pass on.
-A sender that is still there asks again, and so do the nodes. This also covers a request with no number, and one whose first copy never reached the log. Nothing new is sent or stored.
+**Fix.** A word that may be over 2 s old gets a retryable 503, and a sender that is still there asks again. Nothing new is stored, or sent between nodes.
+
+| Where it waited | What shows it | Test |
+|---|---|---|
+| A paused node | `Pauses`, which watches both clocks. This was the first fix, and was not enough | `RepeatedRequestsTest.aLateCopyOf...` |
+| The network | Its connection's silence, since no request is older than its connection or the request before it | `HeldConsentTest` |
+| A proxy | `Sent-At`, which the client puts on each try. It goes by the node's clock, which a refusal gives | `HeldConsentTest`, `MillraceClientTest` |
+| A link between nodes | The word comes ahead of the answer to a new probe | `RepeatedRequestsTest.aDeclarationThatALinkHeld...` |
+
+The probe first cost each hop half a second, which `RaftConsensusTest` caught. So the first repeats of a word now come sooner.
 
 | Not built | Why |
 |---|---|
-| The command names the election that its operator saw | A plain `POST`, as 0.4.0 documents it, would have to be refused or stay unsafe |
+| The command names the election that its operator saw | Lost batches, lost checkpoints and absent nodes would each need a name too. A time names them all |
+| Require `Sent-At` | A plain `POST`, as 0.4.0 documents it, would be refused for good |
 | Ignore a request whose connection has closed | A client may close its side and still await the reply |
 
-**Tests.** `RepeatedRequestsTest.aLateCopyOfAcceptLoss...` and `aLateCopyOfDeclareLost...`. All four cases fail without the fix.
+**What no node can tell.** A request with no `Sent-At` that is held together with the opening of its connection, as by a proxy, has the same bytes and timing as a new one. The manual tells programs behind a proxy to send the header.
 
-**Still open.** A request that a proxy or the network holds, and delivers to a running node with no leader, still looks new. A model reviewing the fix showed that with a partition, after which TCP sent the request of a sender that had given up.
-`aCopyThatTheNetworkHeld...` is marked. Only the first way above would end it.
-
-**Cost.** The commands can take 8 s longer after a pause, or after a step forward of the clock.
+**Cost.** The commands can take 8 s longer after a pause, or after a step forward of the clock. A plain `POST` on a connection that has been idle has to be sent twice.

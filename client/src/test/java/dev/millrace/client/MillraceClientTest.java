@@ -32,6 +32,24 @@ class MillraceClientTest {
     }
 
     @Test
+    void eachTryOfAConsentSaysWhenItWasSentByTheNodesClock() throws Exception {
+        try (FakeCluster cluster = new FakeCluster(1)) {
+            long ownMs = System.currentTimeMillis();
+            long nodesMs = ownMs - 86_400_000;
+            var reply = CompletableFuture.supplyAsync(() -> cluster.client.post("/v1/accept-loss", ""));
+            Received first = cluster.next();
+            first.exchange().getResponseHeaders().add("Node-Time", Long.toString(nodesMs));
+            first.refuse(ErrorCode.UNAVAILABLE);
+            Received second = cluster.next();
+            second.reply(200, "{}");
+
+            assertThat(reply.get()).isEqualTo("{}");
+            assertThat(Long.parseLong(first.header("Sent-At"))).isBetween(ownMs - 60_000, ownMs + 60_000);
+            assertThat(Long.parseLong(second.header("Sent-At"))).isBetween(nodesMs - 60_000, nodesMs + 60_000);
+        }
+    }
+
+    @Test
     void aRefusalShowsTheCallThatMetIt() throws Exception {
         try (FakeCluster cluster = new FakeCluster(1)) {
             CompletableFuture<?> results = CompletableFuture.supplyAsync(() -> cluster.client.sql("DROP QUERY q"));

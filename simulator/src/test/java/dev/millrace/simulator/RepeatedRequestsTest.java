@@ -13,7 +13,6 @@ import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.fleet.Host;
-import dev.millrace.testkit.KnownBug;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -110,21 +109,23 @@ class RepeatedRequestsTest {
                 .isTrue();
     }
 
-    @KnownBug(value = "H14", shows = "the later loss still awaits consent")
     @Test
-    void aCopyThatTheNetworkHeldDoesNotConsentToALaterLoss() {
-        ProducerNumber number = new ProducerNumber("operator", 0);
-        scene.await(scene.node(0).acceptLoss(number));
-        scene.fleet.hosts().forEach(host -> host.machine().kill());
-        scene.machine(1).disk().wipe();
-        scene.machine(2).disk().wipe();
-        scene.world.runFor(10_000);
-        assertRefused(scene.node(0).status(), ErrorCode.UNAVAILABLE);
+    void aDeclarationThatALinkHeldDoesNotCoverALaterAbsence() {
+        Host gone = scene.fleet.hosts().get(2);
+        gone.hold();
+        gone.machine().kill();
+        scene.world.runFor(2000);
+        String deaf = scene.machine(0).address();
+        scene.world.network().setSlowLinks((from, to) -> to.equals(deaf), 75_000);
+        var unused = scene.node(1).setStanding(gone.address(), Member.Standing.LOST);
+        scene.world.runFor(70_000);
+        scene.world.network().setSlowLinks((from, to) -> false, 0);
+        scene.machine(1).kill();
+        scene.world.runFor(90_000);
 
-        var unused = scene.node(0).acceptLoss(number);
-        scene.world.runFor(15_000);
-        boolean isRefused = scene.await(scene.node(0).status().handle((status, refusal) -> refusal != null));
-        assertThat(isRefused).as("the later loss still awaits consent").isTrue();
+        assertThat(isRefused(scene.node(0).status()))
+                .as("the absent voter is still awaited")
+                .isTrue();
     }
 
     private boolean isRefused(CompletableFuture<?> reply) {

@@ -1,5 +1,6 @@
 package dev.millrace.client.transport;
 
+import dev.millrace.records.Consent;
 import dev.millrace.records.Pipelining;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -169,6 +170,10 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
             if (!node.runsPipelines()
                     && head.headers().containsValue(HttpHeaderNames.CONNECTION, Pipelining.TOKEN, true)) {
                 node.onRunsPipelines();
+            }
+            String time = head.headers().get(Consent.NODE_TIME);
+            if (time != null && time.matches("\\d{1,18}")) {
+                node.onTime(Long.parseLong(time));
             }
             reusable = HttpUtil.isKeepAlive(head);
             receivers.element().onHead(head);

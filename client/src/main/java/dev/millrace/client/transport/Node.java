@@ -29,6 +29,7 @@ final class Node {
     private volatile boolean everAnswered;
     private volatile boolean runsPipelines;
     private volatile long heardAtMs = Long.MIN_VALUE / 2;
+    private volatile long clockLeadMs;
     private volatile long probedAtMs;
     private volatile long nextProbeAtMs = Long.MIN_VALUE / 2;
 
@@ -69,6 +70,15 @@ final class Node {
 
     void onRunsPipelines() {
         runsPipelines = true;
+    }
+
+    /** What its wall clock shows. Until it has said, that is taken to be what this machine's shows. */
+    long timeMs() {
+        return System.currentTimeMillis() + clockLeadMs;
+    }
+
+    void onTime(long timeMs) {
+        clockLeadMs = timeMs - System.currentTimeMillis();
     }
 
     long silentForMs() {

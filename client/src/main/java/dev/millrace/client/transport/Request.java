@@ -1,6 +1,7 @@
 package dev.millrace.client.transport;
 
 import dev.millrace.records.Condition;
+import dev.millrace.records.Consent;
 import dev.millrace.records.Pipelining;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.SentThrough;
@@ -110,6 +111,9 @@ public record Request(
         }
         if (through != null) {
             headers.add(SentThrough.HEADER, through.text());
+        }
+        if (Consent.isGivenAt(path)) {
+            headers.add(Consent.SENT_AT, Long.toString(node.timeMs()));
         }
         if (path.equals(SUBSCRIBE_PATH)) {
             headers.add(HttpHeaderNames.ACCEPT, WindowFrames.MEDIA_TYPE + ", " + RecordFormat.NDJSON.mediaType());

@@ -55,9 +55,6 @@ public interface Consensus {
     /** An operator's word to elect a leader, though so many voters have lost their logs that commits may be gone. */
     void acceptLoss();
 
-    /** Whether this node was paused so lately that an operator's word which it reads now may be about an earlier loss. */
-    boolean hasJustWoken();
-
     /** An operator's word to found a new cluster. The reply fails if this node knows of one, or the founders are not ready. */
     void init(CompletableFuture<Void> reply);
 

@@ -44,7 +44,6 @@ public final class RaftConsensus implements Consensus {
     private final Peers peers;
     private final Founding founding;
     private final ClusterStamp clusterStamp;
-    private final Pauses pauses;
     private final LostVoters lost;
     private final BlockedElection blockedElection;
     private final WorkQueue diskQueue;
@@ -75,8 +74,7 @@ public final class RaftConsensus implements Consensus {
         joinContacts = joinList.contacts();
         toldOfNobody = join.isEmpty();
         peers = new Peers(environment, messenger);
-        pauses = new Pauses(environment);
-        lost = new LostVoters(environment, messenger, pauses, this::contacts);
+        lost = new LostVoters(environment, messenger, this::contacts);
         blockedElection = new BlockedElection(environment.clock(), messenger, this::contacts);
         diskQueue = environment.newIoQueue();
         host = new Voter.Host(environment, messenger, peers, lost, blockedElection, diskQueue, state, tuning);
@@ -206,11 +204,6 @@ public final class RaftConsensus implements Consensus {
     @Override
     public void declareLost(String address) {
         lost.declare(address);
-    }
-
-    @Override
-    public boolean hasJustWoken() {
-        return pauses.hasJustEnded();
     }
 
     @Override

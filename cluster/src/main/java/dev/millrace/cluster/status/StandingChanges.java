@@ -4,6 +4,7 @@ import dev.millrace.cluster.consensus.Consensus;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.Messenger;
+import dev.millrace.cluster.runtime.Pauses;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Caller;
 import dev.millrace.cluster.view.Member;
@@ -21,6 +22,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Carries out an operator's word to drain a node, declare it lost or take it back, or to accept a loss. */
 public final class StandingChanges {
+    /** An older consent may have been meant for an earlier loss. Less is too short for a disk to be lost and its node to start again. */
+    public static final long CONSENT_LASTS_MS = 2000;
+
+    /** By then what waited in a paused node's sockets has been read, and has had its token checked. */
+    private static final long BACKLOG_READ_WITHIN_MS = 8000;
+
     private static final long REPLACE_VOTER_WITHIN_MS = 10_000;
     private static final long LEADER_ANSWERS_WITHIN_MS = 1500;
     private static final long LOOK_GAP_MS = 50;
@@ -35,6 +42,7 @@ public final class StandingChanges {
     private final Ticks ticks;
     private final Consensus consensus;
     private final OwedEntries owed;
+    private final Pauses pauses;
 
     public StandingChanges(Environment environment, Messenger messenger, Ticks ticks, Consensus consensus) {
         loop = environment.loop();
@@ -42,6 +50,8 @@ public final class StandingChanges {
         this.messenger = messenger;
         this.ticks = ticks;
         this.consensus = consensus;
+        pauses = new Pauses(environment.clock(), CONSENT_LASTS_MS);
+        loop.every(CONSENT_LASTS_MS / 4, pauses::look);
     }
 
     public void set(
@@ -141,7 +151,7 @@ public final class StandingChanges {
      */
     private void tellRaftAndSubmit(
             Runnable tellRaft, Submission word, Submission.Unconfirmed entry, Consumer<Outcome> then) {
-        if (consensus.hasJustWoken()) {
+        if (pauses.hasOneEndedWithin(BACKLOG_READ_WITHIN_MS)) {
             then.accept(MAY_BE_OLD);
             return;
         }
@@ -152,7 +162,7 @@ public final class StandingChanges {
             return;
         }
         Runnable give = () -> {
-            if (consensus.hasJustWoken()) {
+            if (pauses.hasOneEndedWithin(BACKLOG_READ_WITHIN_MS)) {
                 owed.settle(entry, () -> then.accept(MAY_BE_OLD));
                 return;
             }

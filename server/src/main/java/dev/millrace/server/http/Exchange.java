@@ -105,6 +105,7 @@ final class Exchange {
     void answer(Reply answer) {
         releaseBody();
         reply = answer;
+        keepsConnection &= !(answer instanceof Reply.Whole whole && whole.isLast());
         call = null; // It may hold the decoded head.
     }
 

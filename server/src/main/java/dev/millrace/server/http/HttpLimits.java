@@ -1,6 +1,7 @@
 package dev.millrace.server.http;
 
 import dev.millrace.cluster.runtime.MemoryAccount;
+import dev.millrace.cluster.status.StandingChanges;
 
 /**
  * What clients may cost a node.
@@ -8,9 +9,10 @@ import dev.millrace.cluster.runtime.MemoryAccount;
  * @param memory has the shares for request bodies and PostgreSQL sessions
  * @param bodyMs the time for a body to come, before what its bytes earn
  * @param idleMs how long a connection may go with no request under way
+ * @param consentMs how old a request that consents to a loss may be
  * @param connections the most that may be open, if the limit on open files allows
  */
-public record HttpLimits(MemoryAccount memory, long bodyMs, long idleMs, int connections) {
+public record HttpLimits(MemoryAccount memory, long bodyMs, long idleMs, long consentMs, int connections) {
     /** A body earns one more millisecond for this many bytes, so only one slower than 32 kB/s runs out of time. */
     static final int BYTES_PER_EXTRA_MS = 32;
 
@@ -29,6 +31,6 @@ public record HttpLimits(MemoryAccount memory, long bodyMs, long idleMs, int con
     static final int HEADER_BYTES = 16 << 10;
 
     public static HttpLimits within(MemoryAccount memory) {
-        return new HttpLimits(memory, 20_000, 300_000, 65_536);
+        return new HttpLimits(memory, 20_000, 300_000, StandingChanges.CONSENT_LASTS_MS, 65_536);
     }
 }

@@ -1,11 +1,13 @@
 package dev.millrace.server.http;
 
 import dev.millrace.cluster.view.Member;
+import dev.millrace.records.Consent;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.wire.Bytes;
 import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.util.AsciiString;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +17,8 @@ import java.util.function.Function;
 final class NodeEndpoints {
     /** A request may name, or hold, the largest batch or tick. */
     private static final int ARCHIVE_BODY_BYTES = 2 * Limits.INGEST_EXPANDED_BYTES;
+
+    private static final AsciiString NODE_TIME = AsciiString.cached(Consent.NODE_TIME);
 
     record HealthReply(boolean alive) {}
 
@@ -54,7 +58,7 @@ final class NodeEndpoints {
     }
 
     static Call declareLost(Request request) {
-        return setStanding(request, Member.Standing.LOST);
+        return unlessOld(request, setStanding(request, Member.Standing.LOST));
     }
 
     static Call activate(Request request) {
@@ -66,8 +70,27 @@ final class NodeEndpoints {
     }
 
     static Call acceptLoss(Request request) {
-        return Call.withoutBody(() -> request.reply(
+        Call accept = Call.withoutBody(() -> request.reply(
                 request.node().acceptLoss(Requests.producerNumber(request.headers())), done -> new LossReply(true)));
+        return unlessOld(request, accept);
+    }
+
+    /**
+     * See {@link Consent}. A request that does not say when it was sent may be as old as its connection's silence. The refusal closes the
+     * connection, so that a sender which is still there asks again on a new one.
+     */
+    private static Call unlessOld(Request request, Call consent) {
+        String stated = request.headers().get(Consent.SENT_AT);
+        long sentAtMs = stated == null ? request.sentAfterMs() : Requests.count(Consent.SENT_AT, stated);
+        if (Math.abs(request.cameAtMs() - sentAtMs) <= request.site().limits().consentMs()) {
+            return consent;
+        }
+        MillraceException refusal = new MillraceException(
+                ErrorCode.UNAVAILABLE,
+                (stated == null ? "this connection has been silent" : Consent.SENT_AT + " is not this node's time")
+                        + ", so the command may have been held up, and meant for an earlier loss. Nothing was done; send it again");
+        return Call.withoutBody(() -> CompletableFuture.completedFuture(
+                Reply.error(refusal).with(NODE_TIME, System.currentTimeMillis()).last()));
     }
 
     static Call backup(Request request) {

@@ -44,6 +44,8 @@ final class Reception {
     /** The connection may move to another between its requests. */
     private final Executor thread;
 
+    private long heardAtMs = System.currentTimeMillis();
+
     Reception(Site site, Channel channel) {
         this.site = site;
         this.channel = channel;
@@ -56,13 +58,15 @@ final class Reception {
      * be looked up. Then it completes on the connection's thread, and the body must not be read before.
      */
     CompletableFuture<Admitted> route(HttpRequest head) {
+        long sentAfterMs = heardAtMs;
+        heardAtMs = System.currentTimeMillis();
         site.guard().check(head.headers());
         QueryStringDecoder url = new QueryStringDecoder(head.uri());
         String[] parts = Route.split(url.rawPath());
         for (Route route : Endpoints.ROUTES) {
             List<String> names = route.match(head.method(), parts);
             if (names != null) {
-                Request request = new Request(head.headers(), url, names, thread, site, null);
+                Request request = new Request(head.headers(), url, names, sentAfterMs, heardAtMs, thread, site, null);
                 return route.roles().isEmpty()
                         ? CompletableFuture.completedFuture(
                                 new Admitted(route.handler().apply(request), null, false))

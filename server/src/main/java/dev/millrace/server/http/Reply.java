@@ -37,6 +37,15 @@ sealed interface Reply permits Reply.Whole, Reply.Streamed, AckReply {
             return new Whole(status, contentType, body, all, holdMs);
         }
 
+        /** The connection closes after it. */
+        Whole last() {
+            return with(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
+        }
+
+        boolean isLast() {
+            return headers.containsKey(HttpHeaderNames.CONNECTION);
+        }
+
         Whole heldFor(long ms) {
             return new Whole(status, contentType, body, headers, ms);
         }

@@ -14,12 +14,16 @@ import org.jspecify.annotations.Nullable;
  * The head of a request, as its route's handler gets it.
  *
  * @param names what stood in the braces of the route's path
+ * @param sentAfterMs when its connection was opened or last had a request, by the wall clock
+ * @param cameAtMs when its head was read, likewise
  * @param thread the connection's. Replies are rendered there, never on the node's loop
  */
 record Request(
         HttpHeaders headers,
         QueryStringDecoder url,
         List<String> names,
+        long sentAfterMs,
+        long cameAtMs,
         Executor thread,
         Site site,
         @Nullable Session session) {
@@ -34,7 +38,7 @@ record Request(
     }
 
     Request by(Session admitted) {
-        return new Request(headers, url, names, thread, site, admitted);
+        return new Request(headers, url, names, sentAfterMs, cameAtMs, thread, site, admitted);
     }
 
     /** The reply to send once the node has answered. */

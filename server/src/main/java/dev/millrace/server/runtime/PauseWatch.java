@@ -1,17 +1,17 @@
 package dev.millrace.server.runtime;
 
+import dev.millrace.cluster.runtime.Pauses;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 
-/** Notices whether this process stands still while something waits. Safe from any thread. */
+/** Looks for {@link Pauses} while something waits off the loop. Safe from any thread. */
 final class PauseWatch {
     private static final Executor NEXT_BEAT =
             CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS, Runnable::run);
-    private static final long PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long SHORTEST_MS = 1000;
 
-    private long beatAtNanos = System.nanoTime();
-    private boolean hasPaused;
+    private final Pauses pauses = new Pauses(new SystemClock(), SHORTEST_MS);
     private volatile boolean isStopped;
 
     private PauseWatch() {}
@@ -22,11 +22,8 @@ final class PauseWatch {
         return watch;
     }
 
-    synchronized boolean hasPaused() {
-        long nowNanos = System.nanoTime();
-        hasPaused |= nowNanos - beatAtNanos > PAUSE_NANOS;
-        beatAtNanos = nowNanos;
-        return hasPaused;
+    boolean hasPaused() {
+        return pauses.hasAny();
     }
 
     boolean isStopped() {

@@ -77,7 +77,7 @@ class AccessOverHttpTest extends HttpFixture {
 
     @Test
     void aConnectionThatNeverFinishesItsFirstHeadIsClosed() throws IOException {
-        serve(new HttpLimits(withBodyBytes(1 << 20), 200, 3_600_000, 1000));
+        serve(new HttpLimits(withBodyBytes(1 << 20), 200, 3_600_000, ANY_AGE_MS, 1000));
         assertThat(client.send("GET /v1/ready HTTP/1.1\r\nX-Slow: ").wasClosedByServer())
                 .isTrue();
     }

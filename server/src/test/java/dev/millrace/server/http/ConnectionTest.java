@@ -161,10 +161,10 @@ class ConnectionTest extends HttpFixture {
 
     @Test
     void givesUpOnSlowClients() throws IOException {
-        serve(new HttpLimits(withBodyBytes(1 << 20), 100, 60_000, 1000));
+        serve(new HttpLimits(withBodyBytes(1 << 20), 100, 60_000, ANY_AGE_MS, 1000));
         assertError(client.sendHead("POST /v1/sql", "Content-Length: 9").send("x"), 503, "too slowly");
         assertThat(client.wasClosedByServer()).isTrue();
-        serve(new HttpLimits(withBodyBytes(1 << 20), 100, 1000, 1000));
+        serve(new HttpLimits(withBodyBytes(1 << 20), 100, 1000, ANY_AGE_MS, 1000));
         assertThat(client.send("GET /v1/rea").wasClosedByServer()).isTrue();
     }
 

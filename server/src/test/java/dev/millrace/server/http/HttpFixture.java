@@ -26,6 +26,9 @@ abstract class HttpFixture {
     static final String CSV = "Content-Type: text/csv";
     static final Ack ACK = new Ack(2, 99, 40, false);
 
+    /** Longer than a test may run. */
+    static final long ANY_AGE_MS = 100_000;
+
     final FakeNode node = new FakeNode();
     RawClient client;
     HttpServer server;
@@ -37,7 +40,12 @@ abstract class HttpFixture {
 
     @BeforeEach
     void serveWithUsualLimits() throws IOException {
-        serve(HttpLimits.within(withBodyBytes(8 << 20)));
+        serveWithConsentFor(ANY_AGE_MS);
+    }
+
+    void serveWithConsentFor(long consentMs) throws IOException {
+        HttpLimits usual = HttpLimits.within(withBodyBytes(8 << 20));
+        serve(new HttpLimits(usual.memory(), usual.bodyMs(), usual.idleMs(), consentMs, usual.connections()));
     }
 
     @AfterEach
