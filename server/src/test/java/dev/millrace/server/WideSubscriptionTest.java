@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A subscription to nearly as many queries as are allowed, at a node that has one core. It needs Linux's {@code taskset}. */
+/** A subscription to nearly as many queries as are allowed, at a node that has one core. It needs Linux's {@code taskset} and {@code setsid}. */
 class WideSubscriptionTest {
     private static final int QUERIES = 199_000;
     private static final int IN_A_REQUEST = 19_900;
@@ -30,7 +30,10 @@ class WideSubscriptionTest {
     @Test
     void itGivesItsResults(@TempDir Path scratch) throws Exception {
         // Other tests run on that core too. Where nice is not allowed to put the node before them, it only warns.
-        List<String> command = new ArrayList<>(List.of("nice", "-n", "-15", "taskset", "-c", CrowdTest.firstCore()));
+        // Linux shares a core among process sessions first, and niceness counts only within one, so the node has its
+        // own.
+        List<String> command =
+                new ArrayList<>(List.of("setsid", "nice", "-n", "-15", "taskset", "-c", CrowdTest.firstCore()));
         command.addAll(NodeProcessTest.commandFor(scratch, address, "-Xmx4g"));
         Process node = new ProcessBuilder(command).inheritIO().start();
         try {
