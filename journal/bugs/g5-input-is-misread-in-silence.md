@@ -18,4 +18,6 @@ The first fix alone would have made a new silent error. `--column time=day` used
 That check first let through any interval of over an hour whose end could be an offset, such as `2027-01-05 06:00-12:00` or `22:00-06:00`. Any two times of day can be an interval, so its length shows nothing.
 A time with no seconds now needs a sign of an offset: ISO 8601's `T`, as Java writes it, or a space before the offset, as .NET does. Python's `isoformat(' ', 'minutes')` has neither. It is read if `--zone` has that offset, since the interval's start is then the same instant. `DoubtfulFileTimesTest` shows both sides.
 
+The check also knew fewer spellings than the parser, so `06:00-07`, `08.30-09` and `8:30 AM-09:00` were still read with an offset. People write such intervals, while PostgreSQL, which writes an offset as `-07`, always writes the seconds. They now follow the same rule.
+
 **Cost.** Messages that use either of two names need both, as in `--column kw=Power --column kw=kw`. A title such as `Account,12345` above the header `serial,kw,voltage` needs `--skip-lines`.

@@ -38,10 +38,10 @@ record CalendarTime(LocalDateTime local, @Nullable ZoneOffset offset) {
     private static final Pattern YEAR_LAST = Pattern.compile("\\d\\d?[-/.]\\d\\d?[-/.]\\d\\d");
     private static final int OFFSET_CHARS = "-08:45".length();
     private static final Pattern MAY_BE_INTERVAL =
-            Pattern.compile(".*(?<lead>[T ])(?<start>\\d\\d?:\\d\\d|\\d{4})(?<space> )?-(?<end>\\d\\d:?\\d\\d)");
+            Pattern.compile(".*(?<lead>[T ])(?<start>\\d\\d?[:.]?\\d\\d)(?:\\h?[AaPp][Mm])?(?<space> )?-(?<end>\\d\\d(?::?\\d\\d)?)");
 
     /** The offsets that some inhabited place has, west of Greenwich. */
-    private static final Pattern WESTERN_OFFSET = Pattern.compile("(0\\d|1[01]):?00|0[239]:?30");
+    private static final Pattern WESTERN_OFFSET = Pattern.compile("(0\\d|1[01])(:?00)?|0[239]:?30");
 
     private static final int FIRST_SHORT_YEAR = 1970;
 
@@ -56,7 +56,7 @@ record CalendarTime(LocalDateTime local, @Nullable ZoneOffset offset) {
     }
 
     /**
-     * A time with no seconds and a western offset is spelt like an interval, such as 06:00-12:00. It is taken for the first only with a
+     * A time with no seconds and a western offset is spelt like an interval, such as 06:00-12:00 or 08:30-09. It is taken for the first only with a
      * sign of that: the T of ISO 8601, or a space before the offset.
      *
      * @param zone that of the times with no offset, if it was given
@@ -90,8 +90,8 @@ record CalendarTime(LocalDateTime local, @Nullable ZoneOffset offset) {
     }
 
     private static int minutesOf(String clock) {
-        int digits = Integer.parseInt(clock.replace(":", ""));
-        return digits / 100 * 60 + digits % 100;
+        int digits = Integer.parseInt(clock.replaceAll("[:.]", ""));
+        return clock.length() == 2 ? digits * 60 : digits / 100 * 60 + digits % 100;
     }
 
     static boolean isTimeOfDay(String text) {
