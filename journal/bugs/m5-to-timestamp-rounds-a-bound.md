@@ -14,7 +14,16 @@ A column holds milliseconds, like `timestamptz(3)`. So a time is still rounded o
 
 A model then compared 1,144 generated comparisons with PostgreSQL's. It found that the fix looked through a cast to `TIMESTAMP(3)`, and made a time NULL if its microseconds overflowed. Both now take the rounded time.
 
-**Still open.** Four of those differed, where a difference of times became a `DOUBLE` beside a scaled interval. `Microseconds` does not follow a value into a `DOUBLE`, and that has not been tried. `FineTimesTest` has the marked test.
+Four of those differed, where a difference of times became a `DOUBLE` beside a scaled interval. That was one case of a wider fault: all but sums and choices still saw the rounded value.
+
+| Also wrong | Now |
+|---|---|
+| A difference of times beside a `DOUBLE`, or times an integer | It keeps its fraction |
+| `DATE_TRUNC`, `DATE_BIN`, `TO_CHAR`, `EXTRACT` and a cast to `DATE` took 23:59:59.9996 for the next day | `FineCalendar` gives them the millisecond that the time lies in, and `EXTRACT` its fraction too |
+| `1.001 * INTERVAL '1 s'` was less than `INTERVAL '1001 ms'`, by the last bit of a `DOUBLE` | A scaled interval is compared with another by its microseconds |
+| A cast to `BIGINT` was still compared by its microseconds | It is whole |
+
+To round every `DOUBLE` that comes from an interval was rejected. Users write `(a - b) / 3600000.0` for hours, which would then have had steps of 3.6 s. So that stays a number, unless it meets what is surely a length of time.
 
 **Cost.** A few more operations for each row in such a comparison. What is plainly whole, such as `TO_TIMESTAMP(ms / 1000.0)`, is planned as before. A running query keeps its plan.
 

@@ -37,8 +37,8 @@ record CalendarTime(LocalDateTime local, @Nullable ZoneOffset offset) {
             DateOrder.YMD, dated("(?<year>\\d\\d)[-/.](?<month>\\d\\d?)[-/.](?<day>\\d\\d?)"));
     private static final Pattern YEAR_LAST = Pattern.compile("\\d\\d?[-/.]\\d\\d?[-/.]\\d\\d");
     private static final int OFFSET_CHARS = "-08:45".length();
-    private static final Pattern MAY_BE_INTERVAL =
-            Pattern.compile(".*(?<lead>[T ])(?<start>\\d\\d?[:.]?\\d\\d)(?:\\h?[AaPp][Mm])?(?<space> )?-(?<end>\\d\\d(?::?\\d\\d)?)");
+    private static final Pattern MAY_BE_INTERVAL = Pattern.compile(
+            ".*(?<lead>[T ])(?<start>\\d\\d?[:.]?\\d\\d)(?:\\h?[AaPp][Mm])?(?<space> )?-(?<end>\\d\\d(?::?\\d\\d)?)");
 
     /** The offsets that some inhabited place has, west of Greenwich. */
     private static final Pattern WESTERN_OFFSET = Pattern.compile("(0\\d|1[01])(:?00)?|0[239]:?30");

@@ -4,10 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
-import dev.millrace.testkit.KnownBug;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The one record's {@code x} is 0.4 ms after its {@code ts}, and its {@code y} is the same time. */
 final class FineTimesTest {
@@ -36,10 +35,42 @@ final class FineTimesTest {
                 .hasSize(windows);
     }
 
-    @Test
-    @KnownBug(value = "M5", shows = "windows")
-    void soDoesADifferenceOfTimesThatIsAddedToAScaledInterval() {
-        aComputedTimeComparesByItsMicroseconds(
-                1, "x FROM s WHERE (TO_TIMESTAMP(x) - ts) + 0.5 * INTERVAL '2 s' > INTERVAL '1 s'");
+    /** Each is true in PostgreSQL. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "(TO_TIMESTAMP(x) - ts) + 0.5 * INTERVAL '2 s' > INTERVAL '1 s'",
+                "(TO_TIMESTAMP(x) - ts) + 0.5 * INTERVAL '2 s' = 1.0004 * INTERVAL '1 s'",
+                "(TO_TIMESTAMP(x) - ts) * 5 = INTERVAL '2 ms'",
+                "(TO_TIMESTAMP(x) - ts) / 0.4 IN (INTERVAL '1 ms', INTERVAL '7 ms')",
+                "ts + COALESCE(TO_TIMESTAMP(x) - ts, 0.5 * INTERVAL '2 s') > ts",
+                "1.001 * INTERVAL '1 s' = INTERVAL '1001 ms'",
+                "NULLIF(1.001 * INTERVAL '1 s', INTERVAL '1001 ms') IS NULL",
+                "(ts + INTERVAL '50 ms' - ts) * 1.1 <= ts + INTERVAL '55 ms' - ts",
+                "EXTRACT(EPOCH FROM TO_TIMESTAMP(x) - ts) = 0.0004",
+                "DATE_PART('microseconds', TO_TIMESTAMP(x)) = 123400",
+                "EXTRACT(SECOND FROM TO_TIMESTAMP(x)) = 0.1234",
+                "EXTRACT(YEAR FROM TO_TIMESTAMP(x - 0.1238)) = 2006",
+                "DATE_TRUNC('second', TO_TIMESTAMP(x - 0.1238)) <= TO_TIMESTAMP(x - 0.1238)",
+                "DATE_TRUNC('microseconds', TO_TIMESTAMP(x)) > ts",
+                "DATE_BIN('1 s', TO_TIMESTAMP(x - 0.0008), ts) = ts - INTERVAL '1 s'",
+                "DATE_BIN('1 s', ts, TO_TIMESTAMP(x)) = TO_TIMESTAMP(x - 1)",
+                "CAST(TO_TIMESTAMP(x - 0.1238) AS DATE) = DATE '2006-12-31'",
+                "TO_CHAR(TO_TIMESTAMP(x - 0.1238), 'SS.MS') = '59.999'"
+            })
+    void soDoesWhateverIsComputedFromIt(String condition) {
+        aComputedTimeComparesByItsMicroseconds(1, "x FROM s WHERE " + condition);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CAST(TO_TIMESTAMP(x) - ts AS BIGINT) = 0",
+                "CAST(TO_TIMESTAMP(x) - ts AS BIGINT) * 2.5 = 0",
+                "(ts + 1 - ts) / 3600000.0 > 0",
+                "(ts + 2 - ts) / 3600000.0 > (ts + 1 - ts) / 3600000.0"
+            })
+    void anIntervalThatIsUsedAsANumberStaysOne(String condition) {
+        soDoesWhateverIsComputedFromIt(condition);
     }
 }

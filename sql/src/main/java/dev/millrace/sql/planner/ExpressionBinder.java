@@ -32,6 +32,7 @@ final class ExpressionBinder extends SqlBaseVisitor<Expr> {
     private final Flavours flavours;
     private final SessionTimes session;
     private final ValueTests tests;
+    private final FineCalendar calendar;
     private final TermCounts terms = new TermCounts();
     private Clause clause;
     private int treeDepth;
@@ -42,6 +43,7 @@ final class ExpressionBinder extends SqlBaseVisitor<Expr> {
         flavours = scope.flavours();
         session = flavours.session();
         tests = new ValueTests(flavours, clause == Clause.TABLE_CHANGE);
+        calendar = new FineCalendar(flavours);
     }
 
     Expr bind(ParserRuleContext expression) {
@@ -199,15 +201,14 @@ final class ExpressionBinder extends SqlBaseVisitor<Expr> {
     private Expr cast(Expr written, SqlParser.TypeContext type) {
         boolean toTime = TypeNames.ofParameter(type) == ColumnType.TIMESTAMP;
         Expr value = toTime ? session.beforeCast(written, TypeNames.flavourOf(type), type.start) : written;
-        Expr cast = TypeNames.cast(value, type);
+        Expr cast = TypeNames.cast(TypeNames.flavourOf(type) == Flavour.DATE ? calendar.cut(value) : value, type);
         Expr shown = cast.type() == ColumnType.VARCHAR ? flavours.toShow(value, type.start) : value;
         Expr typed = flavours.cast(
                 TypeNames.flavourOf(type), value, shown.equals(value) ? cast : TypeNames.cast(shown, type));
-        return typed instanceof Expr.Call
-                        && type.size != null
-                        && type.size.getText().matches("0*3")
-                ? flavours.castToMillis(typed)
-                : typed;
+        boolean isWhole = type.size != null
+                ? type.size.getText().matches("0*3")
+                : flavours.of(typed) == Flavour.WIDE && flavours.fine().isRounded(typed);
+        return typed instanceof Expr.Call && isWhole ? flavours.castToMillis(typed) : typed;
     }
 
     @Override
@@ -215,8 +216,7 @@ final class ExpressionBinder extends SqlBaseVisitor<Expr> {
         String field = extract.name() == null
                 ? Tokens.unquote(extract.STRING().getSymbol())
                 : Tokens.name(extract.name()).written();
-        return Calendar.extract(
-                field, session.forField(field, bind(extract.condition()), extract.start), extract.start);
+        return calendar.extract(field, bind(extract.condition()), extract.start);
     }
 
     @Override
@@ -289,7 +289,13 @@ final class ExpressionBinder extends SqlBaseVisitor<Expr> {
             return bindLag(call);
         }
         Aggregate.Kind kind = Aggregates.named(function);
-        return kind != null ? bindAggregate(kind, call) : bindFunction(function, bindAll(call.condition()), call.start);
+        return kind != null
+                ? bindAggregate(kind, call)
+                : calendar.call(
+                        function,
+                        bindAll(call.condition()),
+                        arguments -> bindFunction(function, arguments, call.start),
+                        call.start);
     }
 
     private Expr bindFunction(String function, List<Expr> arguments, Token place) {

@@ -24,11 +24,16 @@ final class FineTimes {
     private final Set<Expr> roundings = Collections.newSetFromMap(new IdentityHashMap<>(0));
 
     private final Set<Expr> castToMillis = Collections.newSetFromMap(new IdentityHashMap<>(0));
+
+    /** The DOUBLEs that are surely lengths of time. Any other may be a count of hours, as {@code (a - b) / 3600000.0} is. */
+    private final Set<Expr> lengths = Collections.newSetFromMap(new IdentityHashMap<>(0));
+
     private final Microseconds microseconds;
     private boolean roundsComputed;
 
     /** @param isExact false if every time is to be compared as it was rounded */
     FineTimes(boolean isExact) {
+        roundsComputed = !isExact;
         microseconds = new Microseconds(
                 this::knownMicrosOf,
                 value -> !isExact
@@ -61,6 +66,9 @@ final class FineTimes {
         if (castToMillis.contains(original)) {
             castToMillis.add(copy);
         }
+        if (lengths.contains(original)) {
+            lengths.add(copy);
+        }
         if (roundedDown.containsKey(original)) {
             roundedDown.put(copy, roundedDown.get(original));
         }
@@ -72,6 +80,48 @@ final class FineTimes {
         Expr rounded = new Expr.Call(Operator.ROUND, List.of(scaled, Scalars.integer(0)), ColumnType.DOUBLE);
         roundings.add(rounded);
         return Types.cast(rounded, ColumnType.BIGINT);
+    }
+
+    /**
+     * For an interval that is a DOUBLE. Those of its parts that were rounded get their fractions back.
+     *
+     * @param hasWrittenPart whether one of them is an interval as written
+     */
+    Expr scaled(Expr interval, List<Expr> parts, boolean hasWrittenPart) {
+        if (!(interval instanceof Expr.Call call)) {
+            return interval;
+        }
+        Expr exact = new Expr.Call(
+                call.operator(),
+                call.operands().stream().map(this::withFraction).toList(),
+                call.type());
+        if (hasWrittenPart || parts.stream().anyMatch(part -> lengths.contains(part) || hasFraction(part))) {
+            lengths.add(exact);
+        }
+        return exact;
+    }
+
+    private Expr withFraction(Expr operand) {
+        if (!(operand instanceof Expr.Call cast
+                && cast.operator() == Operator.CAST
+                && cast.type() == ColumnType.DOUBLE
+                && hasFraction(cast.operands().get(0)))) {
+            return operand;
+        }
+        Expr micros = Types.cast(Objects.requireNonNull(microsOf(cast.operands().get(0))), ColumnType.DOUBLE);
+        List<Expr> quotient = List.of(micros, new Expr.DoubleLiteral(1_000));
+        return Calls.orElse(new Expr.Call(Operator.DIVIDE, quotient, ColumnType.DOUBLE), operand);
+    }
+
+    /** Whether those of two intervals that are DOUBLEs are to be compared by their microseconds. */
+    boolean areLengths(List<Expr> intervals) {
+        return !roundsComputed
+                && intervals.stream().anyMatch(each -> each.type() != ColumnType.DOUBLE || lengths.contains(each));
+    }
+
+    /** Whether what is computed from the value must go by its microseconds. */
+    boolean hasFraction(Expr value) {
+        return !roundsComputed && isRounded(value);
     }
 
     /** What stands for the value in a comparison. Null unless it is rounded. */
@@ -114,7 +164,7 @@ final class FineTimes {
     }
 
     /** A time whose microseconds overflow, such as one that stands for never, stays as it was rounded. */
-    private Expr whole(Expr rounded, boolean roundsUp) {
+    Expr whole(Expr rounded, boolean roundsUp) {
         return rounded instanceof Expr.LongLiteral constant
                 ? new Expr.LongLiteral(constant.value() + (roundsUp ? 1 : 0), constant.type())
                 : Calls.orElse(

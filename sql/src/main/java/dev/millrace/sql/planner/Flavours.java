@@ -104,7 +104,7 @@ final class Flavours {
         return as(flavour == Flavour.LOCAL && of(value) == Flavour.SHIFTED ? Flavour.SHIFTED : flavour, typed);
     }
 
-    /** For a computed value that has been cast to a precision of 3. */
+    /** For a computed value that has been cast to a precision of 3, or to a number. */
     Expr castToMillis(Expr value) {
         Expr copy = copyOf(value);
         byExpr.put(copy, of(value));
@@ -125,7 +125,7 @@ final class Flavours {
                 .map(this::of)
                 .toList();
         boolean isScaled = picked.type() == ColumnType.DOUBLE && all.contains(Flavour.INTERVAL);
-        return as(isScaled ? Flavour.INTERVAL : common(picked.type(), all), picked);
+        return isScaled ? scaled(picked, candidates) : as(common(picked.type(), all), picked);
     }
 
     /** Of a value of this type that is picked from among values with these flavours. */
@@ -292,7 +292,15 @@ final class Flavours {
         }
         boolean ofTimes = left.type() == ColumnType.TIMESTAMP && right.type() == ColumnType.TIMESTAMP;
         boolean isScaled = result.type() == ColumnType.DOUBLE && givesInterval(operator, left, right);
-        return as(ofTimes || isScaled ? Flavour.INTERVAL : ofNumber(result.type(), sides), result);
+        return isScaled
+                ? scaled(result, List.of(left, right))
+                : as(ofTimes ? Flavour.INTERVAL : ofNumber(result.type(), sides), result);
+    }
+
+    private Expr scaled(Expr interval, List<Expr> parts) {
+        boolean hasWrittenPart =
+                parts.stream().anyMatch(part -> Literals.isLiteral(part) && of(part) == Flavour.INTERVAL);
+        return as(Flavour.INTERVAL, fine.scaled(interval, parts, hasWrittenPart));
     }
 
     /** Anything but an interval with a fraction stays as it is. */

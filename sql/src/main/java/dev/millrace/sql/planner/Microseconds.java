@@ -55,6 +55,9 @@ final class Microseconds {
                     ? null
                     : integer(Operator.ADD, micros, ofExact(integer(Operator.SUBTRACT, call, time)));
         }
+        if (call.operator() == Operator.MULTIPLY) {
+            return ofProduct(call.operands().get(0), call.operands().get(1));
+        }
         boolean keepsUnits =
                 function == null ? KEEPING_UNITS.contains(call.operator()) : function.family == Scalar.Family.EXTREME;
         return keepsUnits ? ofOperands(call) : null;
@@ -80,6 +83,12 @@ final class Microseconds {
         Expr shifted = integer(Operator.ADD, micros, Scalars.integer(1_000 * SHIFT_MS + (roundsUp ? 999 : 0)));
         Expr millis = integer(Operator.DIVIDE, shifted, Scalars.integer(1_000));
         return Types.cast(integer(Operator.SUBTRACT, millis, Scalars.integer(SHIFT_MS)), type);
+    }
+
+    private @Nullable Expr ofProduct(Expr left, Expr right) {
+        Expr first = of(left);
+        Expr micros = first != null ? first : of(right);
+        return micros == null ? null : integer(Operator.MULTIPLY, micros, first != null ? right : left);
     }
 
     private @Nullable Expr ofOperands(Expr.Call call) {

@@ -2,6 +2,7 @@ package dev.millrace.sql.planner;
 
 import dev.millrace.records.ColumnType;
 import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.Flavour;
 import dev.millrace.sql.plan.Operator;
 import java.util.List;
 import org.antlr.v4.runtime.Token;
@@ -49,8 +50,8 @@ final class ValueTests {
     }
 
     Expr nullIf(Expr value, Expr other, Token place) {
-        List<Expr> pair = pair(value, other, place);
-        Expr kept = pair.stream().anyMatch(fine::isRounded)
+        List<Expr> pair = aligned(value, other, place);
+        Expr kept = pair.stream().anyMatch(fine::isRounded) || !pair.equals(pair(value, other, place))
                 ? Calls.choose(
                         List.of(compare(Operator.EQUAL, value, other, place)),
                         List.of(Types.BARE_NULL, pair.get(0)),
@@ -59,7 +60,19 @@ final class ValueTests {
         return flavours.widenedTo(pair.get(1), flavours.likeAll(kept, pair.subList(0, 1)));
     }
 
+    /** Scaling leaves an error in a DOUBLE's last bit, which must not tell two equal intervals apart. */
     private List<Expr> pair(Expr left, Expr right, Token place) {
+        List<Expr> pair = aligned(left, right, place);
+        boolean isScaled =
+                pair.stream().anyMatch(side -> side instanceof Expr.Call && side.type() == ColumnType.DOUBLE);
+        return isScaled
+                        && pair.stream().allMatch(side -> flavours.of(side) == Flavour.INTERVAL)
+                        && fine.areLengths(pair)
+                ? pair.stream().map(flavours::inWholeMillis).toList()
+                : pair;
+    }
+
+    private List<Expr> aligned(Expr left, Expr right, Token place) {
         List<Expr> pair = List.of(flavours.comparedWith(right, left, place), flavours.comparedWith(left, right, place));
         return left.type() == ColumnType.TIMESTAMP || right.type() == ColumnType.TIMESTAMP
                 ? flavours.session().aligned(pair, place)

@@ -1,0 +1,72 @@
+package dev.millrace.sql.planner;
+
+import dev.millrace.records.ColumnType;
+import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.Operator;
+import dev.millrace.sql.plan.TimeField;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.antlr.v4.runtime.Token;
+
+/** Applies the {@link Calendar}'s functions to {@link FineTimes}, which rounding could carry into the next second, day or year. */
+record FineCalendar(Flavours flavours) {
+    private static final Map<TimeField, Double> MICROS_IN =
+            Map.of(TimeField.MICROSECOND, 1.0, TimeField.MILLISECOND, 1e3, TimeField.SECOND, 1e6, TimeField.EPOCH, 1e6);
+
+    /**
+     * @param function its name in capitals
+     * @param call checks and builds it for arguments in whole milliseconds
+     */
+    Expr call(String function, List<Expr> arguments, Function<List<Expr>, Expr> call, Token place) {
+        Expr asRounded = call.apply(arguments);
+        if (arguments.stream().noneMatch(flavours.fine()::hasFraction)) {
+            return asRounded;
+        }
+        return switch (function) {
+            case "DATE_PART" -> extract(Scalars.constant(arguments.get(0), "field", place), arguments.get(1), place);
+            case "DATE_BIN" -> bin(arguments.get(0), arguments.get(1), arguments.get(2), call, place);
+            case "DATE_TRUNC", "TO_CHAR" ->
+                arguments.get(0) instanceof Expr.TextLiteral unit
+                                && TimeField.named(unit.value()) == TimeField.MICROSECOND
+                                && flavours.of(asRounded) == flavours.of(arguments.get(1))
+                        ? arguments.get(1)
+                        : call.apply(arguments.stream().map(this::cut).toList());
+            default -> asRounded;
+        };
+    }
+
+    Expr extract(String name, Expr written, Token place) {
+        Expr time = flavours.session().forField(name, written, place);
+        Expr whole = Calendar.extract(name, cut(time), place);
+        TimeField field = TimeField.named(name);
+        Double unit = MICROS_IN.get(field);
+        Expr micros = flavours.fine().hasFraction(time) ? flavours.fine().microsOf(time) : null;
+        if (unit == null || micros == null) {
+            return whole;
+        } else if (field != TimeField.EPOCH) {
+            Expr minute = Functions.call("DATE_TRUNC", List.of(new Expr.TextLiteral("minute"), cut(time)), place);
+            micros = Calls.arithmetic(Operator.SUBTRACT, micros, Microseconds.ofExact(minute), place);
+        }
+        return Calls.arithmetic(Operator.DIVIDE, micros, new Expr.DoubleLiteral(unit), place);
+    }
+
+    /** The millisecond that a time lies in. Any other value stays as it is. */
+    Expr cut(Expr value) {
+        return value.type() == ColumnType.TIMESTAMP && flavours.fine().hasFraction(value)
+                ? flavours.castToMillis(
+                        flavours.as(flavours.of(value), flavours.fine().whole(value, false)))
+                : value;
+    }
+
+    /** The origin's fraction is taken off before, and put back after. */
+    private Expr bin(Expr stride, Expr time, Expr origin, Function<List<Expr>, Expr> call, Token place) {
+        if (!flavours.fine().hasFraction(origin) || time.type() != ColumnType.TIMESTAMP) {
+            return call.apply(List.of(stride, cut(time), origin));
+        }
+        Expr fraction = flavours.arithmetic(Operator.SUBTRACT, origin, cut(origin), place);
+        Expr earlier = flavours.arithmetic(Operator.SUBTRACT, time, fraction, place);
+        return flavours.arithmetic(
+                Operator.ADD, call.apply(List.of(stride, cut(earlier), cut(origin))), fraction, place);
+    }
+}
