@@ -10,7 +10,7 @@ The client and `tail` are cut off twice, and `tail` is restarted from its cursor
 
 | Case | Why |
 |---|---|
-| A line for an empty window that began before its query, or within one gap or `WITHIN` of that | A query sees only the records from its start on |
+| A line for an empty window that began before its query, or [in its start](../docs/layers.md#how-far-a-doubt-reaches) | A query sees only the records from its start on |
 | A warning for a key of an alarm that has already parted from the ideal run with one | It is compared again once both have the same change |
 | A warning from a dropped query for a row that came after its `DROP` | It never saw the row |
 | The same `at` from an alarm on records by arrival, after a stall | The record does arrive later. `SimulationTest` checks those alarms exactly |

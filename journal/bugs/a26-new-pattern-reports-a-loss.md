@@ -6,6 +6,20 @@
 
 **Cause.** The input marks its first windows for its own start. Such a mark may hide a match as a real gap does, and results do not tell the two apart.
 
-**Open.** No fix has been tried. To undo M3's would bring back missing matches with no warning, which is worse. A fix must tell an operator's start marks from gaps, as the rest of [M4](m4-alarm-holds-back-for-new-sessions.md) needs.
+**Fix.** A pattern's start now includes that of its new inputs, through their first whole window. `StartMarks.settledFrom` says where that ends, both for the notice and for the marks of the results above, which last that much longer.
+New sessions no longer mark their second gap as a real one ([M4](m4-alarm-holds-back-for-new-sessions.md)). So there is no notice if each key reports once a window.
 
-**Test.** `OwnStartMarksTest.aPatternOverANewIncreaseReportsNoLoss` is expected to fail.
+**Cost.** A match that would have begun in that one window has no notice, like one that began before the query, even if a counter really fell there. The window itself still has its `lost` line.
+
+**Still open.** On a stream that has had records, a key whose first reading comes later still gives the notice. That is the usual case for a `LAG` with no window, and for a new meter.
+
+It has no fix short of reading the log from before the query. Take two runs that differ only in a meter's last reading before the `CREATE`. In one, its first step would have begun a match, which is missing and must be told. In the other it would not.
+The query sees the same records in both.
+
+| Option | Why not |
+|---|---|
+| A third kind of mark for first readings, which gives no notice | It would hide the first run's missing match |
+| No notice for one whole `WITHIN` | That may be a day, in which counters really fall |
+| `lost` lines for one `WITHIN` after each first reading | Every new meter would hold back the alarms above for as long |
+
+**Tests.** `OwnStartMarksTest.aPatternOverANewQueryReportsNoLoss`. The two after it are those two runs, and the second is expected to fail.

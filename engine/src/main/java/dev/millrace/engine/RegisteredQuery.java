@@ -100,6 +100,11 @@ public record RegisteredQuery(
         return is(QueryPlan.Matches.class);
     }
 
+    public boolean findsSessions() {
+        return is(QueryPlan.Sequence.class)
+                && ((QueryPlan.Sequence) wholePlan()).addition() instanceof QueryPlan.Sequence.Sessions;
+    }
+
     /** Cheap for the commonest plans. */
     public Doubt doubt() {
         return is(QueryPlan.Windowed.class) || is(QueryPlan.Alert.class)

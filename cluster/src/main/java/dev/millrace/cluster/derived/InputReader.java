@@ -8,6 +8,7 @@ import dev.millrace.cluster.delivery.Subscription;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.DerivedStream;
+import dev.millrace.cluster.view.OwnMarks;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.engine.derived.Alignment;

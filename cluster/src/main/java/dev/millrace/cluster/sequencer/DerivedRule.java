@@ -275,7 +275,8 @@ final class DerivedRule {
                         .queriesOn(streamId)
                         .anyMatch(query -> !query.isDropped()
                                 && !query.registration().isAlarm()
-                                && query.registration().doubt().hidesResults())) {
+                                && query.registration().doubt().hidesResults()
+                                && mark.to() > StartMarks.settledFrom(query, view))) {
             Gap stamps = new Gap(Math.max(toldThrough, mark.from()), Lane.WHOLE_SECONDS.epochEnd(mark.to() - 1));
             make.accept(new Change.SourceLost(streamId, stamps));
         }

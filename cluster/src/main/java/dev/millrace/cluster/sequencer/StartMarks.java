@@ -3,6 +3,7 @@ package dev.millrace.cluster.sequencer;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.DerivedStream;
+import dev.millrace.cluster.view.OwnMarks;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.engine.time.WindowGrid;
 import java.util.HashMap;
@@ -20,9 +21,35 @@ final class StartMarks {
         starts = new LateStarts(view);
     }
 
+    /**
+     * Where the query's input is no longer in doubt for its start, or for that of a query under it. A step or a session needs the row before it, so
+     * such an input's first whole window is no better than its partial ones.
+     */
+    static long settledFrom(QueryInfo query, ClusterView view) {
+        int streamId = query.registration().streamId();
+        DerivedStream stream = view.derived().get(streamId);
+        if (stream == null) {
+            return query.completeFrom();
+        }
+        long whole = Math.max(stream.completeFrom(), view.derived().doubtedBefore(streamId));
+        long settled = Math.max(whole, query.completeFrom());
+        for (int input = 0; input < stream.lives().length; input++) {
+            QueryInfo read = stream.input(input, view.catalog());
+            if (read != null && OwnMarks.lieUnder(read, view)) {
+                WindowGrid grid = WindowGrid.of(
+                        stream.plan().inputs().get(input).cadence().asRead());
+                settled = Math.max(settled, grid.firstEndAfter(whole));
+            }
+        }
+        return settled;
+    }
+
+    /** The streams under it must have had theirs. A stream of sessions always has one, since they go by it for their own marks. */
     Optional<Change> of(DerivedStream stream) {
         long before = doubtedBefore(stream);
+        QueryInfo first = stream.input(0, view.catalog());
         return before > view.derived().state(stream.streamId()).place().through()
+                        || (first != null && first.registration().findsSessions())
                 ? Optional.of(new Change.StartDoubted(stream.streamId(), before))
                 : Optional.empty();
     }
@@ -45,9 +72,9 @@ final class StartMarks {
         int streamId = query.registration().streamId();
         DerivedStream under = view.derived().get(streamId);
         long read = under == null ? 0 : doubtedBefore(under);
-        long reachMs = query.registration().doubt().reachMs();
-        if (reachMs > 0 && starts.hasPast(streamId)) {
-            read = Math.max(read, query.completeFrom()) + reachMs;
+        long startMs = query.registration().doubt().startMs();
+        if (startMs > 0 && starts.hasPast(streamId)) {
+            read = Math.max(read, settledFrom(query, view)) + startMs;
         }
         return read == 0 ? 0 : WindowGrid.of(query.registration().plan()).lastEndHolding(read - 1);
     }

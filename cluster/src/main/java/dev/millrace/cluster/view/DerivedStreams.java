@@ -1,5 +1,6 @@
 package dev.millrace.cluster.view;
 
+import dev.millrace.engine.time.MissedStamps;
 import dev.millrace.records.Name;
 import dev.millrace.sql.plan.Derivation;
 import java.util.Collection;
@@ -136,6 +137,18 @@ public final class DerivedStreams {
     public long doubtedBefore(int streamId) {
         Change.StartDoubted doubted = doubts.isEmpty() ? null : doubts.get(streamId);
         return doubted == null ? Long.MIN_VALUE : doubted.before();
+    }
+
+    /** See {@link dev.millrace.engine.WindowShard#doubtStart}. Sessions are shown only through the stream that reads them, which marks the first ones. */
+    public long startMarkedFrom(QueryInfo query, Catalog catalog) {
+        for (Change.StartDoubted above :
+                query.registration().findsSessions() ? doubts.values() : List.<Change.StartDoubted>of()) {
+            DerivedStream stream = byId.getOrDefault(above.streamId(), dropped.get(above.streamId()));
+            if (stream != null && stream.registrations(0, catalog).stream().anyMatch(life -> life.id() == query.id())) {
+                return above.before() == 0 ? MissedStamps.NO_PAST : above.before() + 1;
+            }
+        }
+        return doubtedBefore(query.registration().streamId());
     }
 
     void put(Change.StartDoubted doubted) {

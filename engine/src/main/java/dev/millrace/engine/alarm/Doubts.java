@@ -1,8 +1,10 @@
 package dev.millrace.engine.alarm;
 
 import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.MissedStamps;
 import dev.millrace.engine.time.RuleChange;
 import dev.millrace.engine.time.Stretches;
+import java.util.function.LongSupplier;
 
 /**
  * What is in doubt of one query's input. An operator that {@linkplain dev.millrace.sql.plan.Doubt#remembers remembers} asks here about all that a
@@ -10,8 +12,15 @@ import dev.millrace.engine.time.Stretches;
  *
  * @param wholeFrom the input before this may lack rows, since the query or one under it had yet to begin
  * @param startsFrom where its own whole windows begin
+ * @param startMarkedFrom see {@link dev.millrace.engine.WindowShard#doubtStart}
  */
-public record Doubts(Stretches marks, long wholeFrom, long startsFrom, boolean readsResults, RuleChange rules) {
+public record Doubts(
+        Stretches marks,
+        long wholeFrom,
+        long startsFrom,
+        LongSupplier startMarkedFrom,
+        boolean readsResults,
+        RuleChange rules) {
     /** Whether a result is in doubt that rests on the input from this time on. */
     boolean cover(long from, long end) {
         return marks.overlap(from, end) || isPartialAt(from, end);
@@ -24,6 +33,14 @@ public record Doubts(Stretches marks, long wholeFrom, long startsFrom, boolean r
     /** Whether a key that has had no row since this time may only seem so, because a gap took its rows. */
     boolean mayHideKey(long since, long end) {
         return marks.overlap(Math.max(startsFrom, since), end) && followsEighth(end);
+    }
+
+    /** Whether to mark a session because it may have begun before the query. With no record before that, only a partial window can cut it short. */
+    boolean mayCutSession(long start, long couldStart, long end) {
+        long markedFrom = startMarkedFrom.getAsLong();
+        return markedFrom == MissedStamps.NO_PAST
+                ? readsResults && start < startsFrom
+                : couldStart < startsFrom && markedFrom <= end;
     }
 
     /** Whether to tell of a match that failed on input from this time on. On a stream, the gap's notice does. */

@@ -94,7 +94,8 @@ final class Sessions extends Sequence {
             keptBytes -= session.records.view().array().length;
             long end = session.last + gapMs;
             long couldStart = Math.max(0, session.start - gapMs + 1);
-            if (couldStart < doubts.startsFrom() || doubts.marks().overlap(couldStart, end)) {
+            if (doubts.mayCutSession(session.start, couldStart, end)
+                    || doubts.marks().overlap(couldStart, end)) {
                 given.markGap();
             }
             for (ByteReader in = new ByteReader(session.records.view()); in.remaining() > 0; ) {

@@ -1,8 +1,5 @@
-package dev.millrace.cluster.derived;
+package dev.millrace.cluster.view;
 
-import dev.millrace.cluster.view.ClusterView;
-import dev.millrace.cluster.view.DerivedStream;
-import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.sql.plan.QueryPlan;
 import java.util.HashSet;
@@ -14,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * Finds whether a query rests on one that {@linkplain dev.millrace.sql.plan.Doubt#remembers makes marks of its own}, which no tick tells of. Each of its readers must
  * then give a line for a marked window, even if a condition leaves it no rows.
  */
-final class OwnMarks {
+public final class OwnMarks {
     private final ClusterView view;
     private final Set<Integer> searched = new HashSet<>();
 
@@ -22,7 +19,7 @@ final class OwnMarks {
         this.view = view;
     }
 
-    static boolean lieUnder(QueryInfo query, ClusterView view) {
+    public static boolean lieUnder(QueryInfo query, ClusterView view) {
         return new OwnMarks(view).areIn(query);
     }
 
