@@ -34,7 +34,8 @@ final class BatchStore {
 
     private final Clock clock;
     private final Loop loop;
-    private final DiskAccount account;
+    private final ClusterView view;
+ private final DiskAccount account;
     private final BatchSegments segments;
     private final WorkQueue writer;
     private final WorkQueue reader;
@@ -47,7 +48,8 @@ final class BatchStore {
     private boolean syncing;
     private boolean compacting;
 
-    BatchStore(Environment environment) {
+    BatchStore(Environment environment, ClusterView view) {
+ this.view = view;
         clock = environment.clock();
         loop = environment.loop();
         nextSync = new Reminder(loop, clock, () -> {
@@ -63,8 +65,20 @@ final class BatchStore {
         scrubber = new Scrubber(environment.clock(), reader, segments::scrub);
     }
 
+    /** A derived stream's rows are results of records that were acknowledged, so they get in for longer than records do. */
+    static DiskUse useOf(boolean isDerived, Bytes rows) {
+        if (!isDerived) {
+            return DiskUse.RECORDS;
+        }
+        return rows.length() <= DiskAccount.FEW_BYTES ? DiskUse.RESULTS : DiskUse.DERIVED_ROWS;
+    }
+
     boolean isFull() {
-        return !account.hasRoom(DiskUse.RECORDS, unsynced.usedBytes());
+        return isFullFor(DiskUse.RECORDS);
+    }
+
+    boolean isFullFor(DiskUse use) {
+        return !account.hasRoom(use, unsynced.usedBytes());
     }
 
     /** A refusal comes at once. */
@@ -74,8 +88,8 @@ final class BatchStore {
 
     /** Its sync waits for company for so long, or until a copy comes that does not wait. */
     void write(Copy copy, long waitMs, Consumer<Copy.Verdict> then) {
-        if (isFull()) {
-            then.accept(Copy.Verdict.DISK_FULL);
+        if (isFullFor(useOf(view.derived().get(copy.streamId()) != null, copy.rows()))) {
+ then.accept(Copy.Verdict.DISK_FULL);
         } else if (unsynced.isFull()) {
             then.accept(Copy.Verdict.BUSY);
         } else {

@@ -126,7 +126,7 @@ final class Intake {
             Turn turn,
             Consumer<Bytes> onParsed,
             CompletableFuture<Ack> reply) {
-        MillraceException refusal = refusal();
+        MillraceException refusal = refusal(number != null && number.condition() instanceof Condition.Derived, body);
         if (refusal != null) {
             refuse(reply, refusal);
             return;
@@ -135,13 +135,13 @@ final class Intake {
         ticks.findStream(name, stream -> parse(stream, format, body, number, ticket), ticket::fail);
     }
 
-    private @Nullable MillraceException refusal() {
+    private @Nullable MillraceException refusal(boolean isDerived, Bytes body) {
         if (ticks.self() != null && ticks.silenceMs() > Ticks.CUT_OFF_MS) {
             return new MillraceException(
                     ErrorCode.UNAVAILABLE,
                     "this node has not heard from the sequencer for " + ticks.silenceMs() + " ms; nothing was applied");
         }
-        return store.isFull() || copier.areHoldersFull() ? Copier.diskFull() : null;
+        return store.isFullFor(BatchStore.useOf(isDerived, body)) || (!isDerived && copier.areHoldersFull()) ? Copier.diskFull() : null;
     }
 
     private void refuse(CompletableFuture<Ack> reply, MillraceException error) {

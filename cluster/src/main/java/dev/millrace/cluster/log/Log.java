@@ -39,7 +39,7 @@ public final class Log {
         address = environment.address();
         loop = environment.loop();
         view = ticks.view();
-        store = new BatchStore(environment);
+        store = new BatchStore(environment, ticks.view());
         cache = new BatchCache(environment.clock(), environment.memory().share(MemoryUse.BATCH_CACHE));
         batches = new Batches(environment, messenger, view, store, cache);
         history = new TickStore(environment, messenger, ticks);

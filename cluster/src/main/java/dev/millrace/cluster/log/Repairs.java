@@ -53,6 +53,7 @@ final class Repairs {
     private long roundStartMs;
     private long bytesPerRow = 64;
     private boolean liveLoad;
+    private boolean awaitsDisk;
     private long progressMs;
 
     Repairs(Environment environment, ClusterView view, BatchStore store, BatchSource source, Runnable onRoom) {
@@ -131,7 +132,7 @@ final class Repairs {
                         + loss.first().batch().firstOffset()));
         if (!open.isEmpty() && environment.clock().steadyMs() - progressMs > REPORT_AFTER_MS) {
             String advice = Redundancy.adviceOnSilent(view.members(), view);
-            String cause = store.isFull()
+            String cause = awaitsDisk || store.isFull()
                     ? "its disk is nearly full"
                     : "no node that answers has them" + (advice == null ? "" : ". " + advice);
             problems.add(environment.address() + " cannot restore its copies of " + openCount() + " batches: " + cause);
@@ -140,8 +141,17 @@ final class Repairs {
     }
 
     private void startRound() {
-        if (inRound || toFetch.isEmpty() || store.isFull()) {
+        if (inRound || toFetch.isEmpty()) {
             return;
+        }
+        if (store.isFull()) {
+            awaitsDisk = true;
+            return;
+        }
+        if (awaitsDisk) {
+            // Nobody has been asked meanwhile.
+            awaitsDisk = false;
+            progressMs = environment.clock().steadyMs();
         }
         inRound = true;
         roundStartMs = environment.clock().steadyMs();

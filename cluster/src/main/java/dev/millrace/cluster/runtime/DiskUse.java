@@ -10,6 +10,8 @@ public enum DiskUse {
     RECORDS(64),
     /** Those that add definitions or rows. */
     STATEMENTS(32),
+    /** Large batches of derived streams, so that a backlog of them cannot take the room of all results. Small ones count as results. */
+    DERIVED_ROWS(20),
     RESULTS(12),
     /** So few that a shard can go on to its next checkpoint. */
     FEW_RESULTS(8),

@@ -24,6 +24,24 @@ class RepairTest {
     }
 
     @Test
+    void aDiskThatGetsRoomAgainDoesNotBlameTheOtherNodes() {
+        cluster.machine(2).kill();
+        cluster.load(50, 0, 1);
+        FakeDisk disk = cluster.machine(2).disk();
+        disk.setCapacityBytes(disk.usedBytes() + (1 << 20));
+        cluster.start(2);
+        cluster.world.runFor(15_000);
+        assertThat(cluster.log(2).problems()).anyMatch(problem -> problem.endsWith("batches: its disk is nearly full"));
+
+        disk.setCapacityBytes(1L << 40);
+        assertThat(cluster.world.runUntil(
+                        () -> cluster.log(2).problems().toString().contains("no node that answers"), 15_000))
+                .as("whether the others were blamed")
+                .isFalse();
+        assertHoldsEverything(2);
+    }
+
+    @Test
     void theLogOutlivesEveryOneOfItsDisks() {
         for (int node = 0; node < 3; node++) {
             cluster.load(100, 0, 1, 2);

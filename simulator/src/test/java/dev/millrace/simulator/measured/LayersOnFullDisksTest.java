@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 /** Disks that take no more records still have room for results. */
 final class LayersOnFullDisksTest {
     @Test
-    @KnownBug(value = "H22", shows = "the reader's windows")
+    
     void aReaderGivesTheWindowsOfRecordsThatWereAcknowledged() {
         Desk desk = new Desk("""
                 CREATE STREAM s (ts TIMESTAMP, kw BIGINT);
