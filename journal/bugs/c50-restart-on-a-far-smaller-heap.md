@@ -27,7 +27,11 @@ A large array still finds no stretch now and then, and is tried again.
 
 **Tests.** `SmallerHeapTest`, on real nodes, takes about 90 s, and failed only in some runs. `LauncherHeapTest` has the regions.
 
-## Tables (open)
+## Tables
 
-A model testing the fix restarted a node on 80 MB with a table of 600,000 rows. It exited with code 3 at every start, so the table could not even be dropped. A saved table is decoded whole, with no regard to the account.
-It could be left behind, as one is whose change in the log does not fit. That has not been tried. `SmallerHeapTest.norAsItLoadsItsTables` shows it.
+A model testing the fix restarted a node on 80 MB with a table of 600,000 rows. It exited with code 3 at every start, so the table could not even be dropped. A saved table was decoded whole, with no regard to the account.
+
+`LoadRoom` now charges a table as it is read, from this disk or another's, and gives up once the tables pass half of the heap. The file stays as it is, and is read again when other tables have made room.
+Meanwhile the table is stuck, as [a lost one](lost-table-stops-other-streams.md) is, so only its readers wait. Past the same level a table takes no more changes from the log.
+
+The tests are `SmallerHeapTest.norAsItLoadsItsTables` and `TablesTest.aSavedTableThatTheHeapHasNoRoomForWaitsOnDisk`. A node whose tables took between half and three quarters of its heap may have run before, and now needs more.

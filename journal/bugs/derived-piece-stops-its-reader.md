@@ -28,7 +28,8 @@ Now a `CASE` weighs as its longest label, only live readers count, and no window
 
 **Cost.** Pieces are smaller on small heaps: at most about 50,000 rows on 512 MiB. From 2 GiB the limit of 1 MiB comes first, as it did. Under a very heavy reader, a backlog goes in at a second of windows a tick.
 
-**What is left.** A plan does not say how long the texts of a joined table are. A reader that groups a backlog by long ones meets the limit for a step, as it would on any stream.
+**Texts from a joined table** were not weighed, since a plan does not say how long they are. A model reading the fix saw that, and `DerivedMemoryTest.andOneThatTakesLongTextsFromATable` showed a reader stopped for a step of 8 MB.
+A table now knows the longest text of each column, and readers are weighed again when that changes. A table that the writer lacks counts as holding any text.
 
 ## The watermark's row
 

@@ -63,7 +63,7 @@ class SmallerHeapTest {
         assertAllOutliveASmallHeap();
     }
 
-    @KnownBug(value = "C50", heapMib = 256, shows = "the codes with which nodes exited", race = true)
+    
     @Test
     void norAsItLoadsItsTables() throws Exception {
         startAll("-Xmx1200m");

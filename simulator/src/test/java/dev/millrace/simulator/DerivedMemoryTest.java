@@ -54,6 +54,13 @@ class DerivedMemoryTest {
     }
 
     @Test
+    void andOneThatTakesLongTextsFromATable() {
+        scene.sql(0, "CREATE TABLE notes (k INT PRIMARY KEY, note VARCHAR)");
+        send("notes", "k,note\n" + each(10, k -> k + "," + k + "z".repeat(4000) + "\n"));
+        assertOutlivesABacklog("x", 10, ", MAX(note) AS note", "JOIN notes USING (k)");
+    }
+
+    @Test
     void aHeavyReaderDoesNotSlowTheOthers() {
         scene.sql(
                 0,
@@ -73,8 +80,12 @@ class DerivedMemoryTest {
         assertThat(scene.results()).hasSize(10).containsOnly(10_000L);
     }
 
-    /** The windows of one input all wait for the other, and each of them alone is small. */
     private void assertOutlivesABacklog(String text, int keys, String columns) {
+        assertOutlivesABacklog(text, keys, columns, "");
+    }
+
+    /** The windows of one input all wait for the other, and each of them alone is small. */
+    private void assertOutlivesABacklog(String text, int keys, String columns, String join) {
         int seconds = 200;
         long first = scene.world.wallMs() / 1000 * 1000 - 1_000_000;
         String below =
@@ -84,7 +95,7 @@ class DerivedMemoryTest {
         scene.sql(
                 0,
                 each(2, below::formatted) + "CREATE QUERY above AS SELECT k" + columns
-                        + " FROM (SELECT * FROM below0 UNION ALL SELECT * FROM below1) GROUP BY window_end, k ORDER BY k");
+                        + " FROM (SELECT * FROM below0 UNION ALL SELECT * FROM below1) " + join + " GROUP BY window_end, k ORDER BY k");
         for (int second = 0; second < seconds; second++) {
             long stamp = first + 1000L * second;
             send("m0", "ts,k,v,t\n" + each(keys, k -> stamp + "," + k + ",0.1," + stamp + text + "\n"));

@@ -83,6 +83,7 @@ final class Deriver {
     private long piecesSent;
     private int pieceBytes = PIECE_BYTES;
     private long queryVersion = -1;
+    private JoinedTables.LongestTexts longestTexts = JoinedTables.LongestTexts.NONE;
 
     /** The queue's own: by reader. */
     private final Map<Long, RowWeight> weights = new HashMap<>();
@@ -221,22 +222,28 @@ final class Deriver {
 
     private void followReaders() {
         Catalog catalog = host.view().catalog();
+        JoinedTables.LongestTexts texts = tables.longestTexts();
+        if (!texts.equals(longestTexts)) {
+            longestTexts = texts;
+            queryVersion = -1;
+            host.queue().post(weights::clear);
+        }
         if (queryVersion != catalog.queryVersion()) {
             queryVersion = catalog.queryVersion();
             List<QueryInfo> readers = catalog.queriesOn(stream.id())
                     .filter(query -> catalog.stop(query.id()) == null && !query.isDropped())
                     .toList();
-            host.queue().post(() -> weigh(readers));
+            host.queue().post(() -> weigh(readers, texts));
         }
     }
 
     /** On the queue, as is the next. */
-    private void weigh(List<QueryInfo> readers) {
+    private void weigh(List<QueryInfo> readers, JoinedTables.LongestTexts texts) {
         weights.keySet().retainAll(readers.stream().map(QueryInfo::id).collect(Collectors.toSet()));
         RowWeight most = RowWeight.NONE;
         for (QueryInfo reader : readers) {
             most = most.max(weights.computeIfAbsent(
-                    reader.id(), id -> RowWeight.of(reader.registration().plan())));
+                    reader.id(), id -> RowWeight.of(reader.registration().plan(), texts::of)));
         }
         rows.limitWeight(most, partialBytes());
     }

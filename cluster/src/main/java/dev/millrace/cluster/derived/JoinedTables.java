@@ -1,5 +1,6 @@
 package dev.millrace.cluster.derived;
 
+import dev.millrace.sql.plan.TableLookup;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.DerivedStream;
 import dev.millrace.cluster.view.RootClocks;
@@ -20,6 +21,17 @@ import java.util.function.Consumer;
 final class JoinedTables {
     /** Well within {@link JoinTimes#MOST_LAG_MS}, since a piece that has been sent may take long to get its tick. */
     private static final long SURE_LAG_MS = 20_000;
+
+    /** By the keys of their tables' names, and then by column. */
+    record LongestTexts(Map<String, List<Integer>> bytes) {
+        static final LongestTexts NONE = new LongestTexts(Map.of());
+
+        /** A table that this node lacks may hold anything. */
+        long of(TableLookup text) {
+            List<Integer> columns = bytes.getOrDefault(text.table(), List.of());
+            return text.column() < columns.size() ? columns.get(text.column()) : Integer.MAX_VALUE;
+        }
+    }
 
     private final Derivers.Host host;
     private final ClusterView view;
@@ -66,6 +78,17 @@ final class JoinedTables {
                 marks.accept(new Mark(end - 1, end, view.follows(Edition.EIGHTH)));
             }
         });
+    }
+
+    LongestTexts longestTexts() {
+        Map<String, List<Integer>> bytes = new TreeMap<>();
+        for (TableInfo info : joined()) {
+            Table table = host.tables().asOf(info.id(), info.createdByTick(), view.time());
+            if (table != null) {
+                bytes.put(view.catalog().stream(info.id()).name().key(), table.longestTextBytes());
+            }
+        }
+        return new LongestTexts(bytes);
     }
 
     private boolean isInDoubt(TableInfo info, long time, boolean isSure) {

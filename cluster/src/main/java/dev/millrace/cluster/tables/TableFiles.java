@@ -47,16 +47,19 @@ final class TableFiles {
                 .distinct();
     }
 
-    /** Reads a file of rows. The mark is the content of the other file, or empty. */
-    static SavedTable decode(Schema schema, ByteReader in, Bytes mark) {
-        return new SavedTable(readHead(in, mark), Table.decode(schema, in));
+    /** Reads a file of rows, unless it does not fit. The mark is the content of the other file, or empty. */
+    static @Nullable SavedTable decode(Schema schema, ByteReader in, Bytes mark, LoadRoom room) {
+        Position through = readHead(in, mark);
+        Table table = room.decode(schema, in);
+        return table == null ? null : new SavedTable(through, table);
     }
 
     @Nullable
-    SavedTable read(Schema schema) {
-        rows.spool().delete();
+    SavedTable read(Schema schema, LoadRoom room) {
+        room.forgetNeed();
+ rows.spool().delete();
         Bytes markBytes = readMark();
-        return rows.check().isIntact() ? rows.readWith(in -> decode(schema, in, markBytes)) : null;
+        return rows.check().isIntact() ? rows.readWith(in -> decode(schema, in, markBytes, room)) : null;
     }
 
     /** The asker checks the file, and is spared one that does not reach far enough. */

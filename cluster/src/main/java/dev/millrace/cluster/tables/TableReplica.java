@@ -62,6 +62,7 @@ final class TableReplica {
     private final Context node;
     private final ClusterView view;
     private final StreamInfo stream;
+    private final LoadRoom room;
     private final TableSaver saver;
     private final TableHistory history;
     private final WorkQueue writer;
@@ -71,6 +72,9 @@ final class TableReplica {
     private Position through;
     private boolean busy = true;
     private volatile boolean stopped;
+
+    /** Its own saved copy did not fit, and is read again once it may. */
+    private boolean isUnread;
 
     /** Whether the other nodes were asked in vain, and the log has not failed since. */
     private boolean peersLackIt;
@@ -100,13 +104,21 @@ final class TableReplica {
         stream = view.catalog().stream(info.id());
         table = Table.empty(stream.schema());
         through = beginning = new Position(info.createdByTick() - 1, stream.createdAt() - 1);
-        saver = new TableSaver(node.environment(), info.id(), through.time());
+        room = new LoadRoom(memory());
+        saver = new TableSaver(node.environment(), info.id(), through.time(), room);
         history = new TableHistory(node.ticks(), stream);
         writer = node.environment().newCpuQueue();
         movedAtMs = nowMs();
         rowBytes = TableSizes.rowBytes(stream.schema());
+        readOwn();
+    }
+
+    private void readOwn() {
         saver.read(stream.schema(), saved -> {
-            if (saved == null) {
+            isUnread = saved == null && room.neededBytes() > 0;
+            if (isUnread) {
+                restFor(NO_MEMORY_RETRY_MS);
+            } else if (saved == null) {
                 resume();
             } else {
                 restore(saved);
@@ -155,6 +167,10 @@ final class TableReplica {
 
     @Nullable
     String problem() {
+        if (room.neededBytes() > 0) {
+            return node.environment().address() + " has no room in its heap for table " + stream.name().written()
+                    + "; give it more memory, or drop the table and run 'millrace accept-loss'";
+        }
         if (unfitBytes > 0 || isBrokenOff) {
             return node.environment().address() + " has no room for a change of "
                     + (Math.max(unfitBytes, growingBytes) >> 20) + " MiB to table "
@@ -184,6 +200,16 @@ final class TableReplica {
     /** Takes the next step, unless one is under way. Ticks that do not change the table are passed at once. */
     void run() {
         if (busy || stopped) {
+            return;
+        }
+        if (room.isShort()) {
+            busy = true;
+            rest();
+            return;
+        }
+        if (isUnread) {
+            busy = true;
+            readOwn();
             return;
         }
         if (isOfALostEnd()) {
@@ -227,7 +253,9 @@ final class TableReplica {
                 saver.orderFor(
                         stream.schema(), wanted -> new TableRequest(stream.id(), cutTime, wanted), () -> !stopped),
                 saved -> {
-                    if (saved == null) {
+                    if (saved == null && room.isShort()) {
+ rest();
+ } else if (saved == null) {
                         ask(peers.subList(1, peers.size()), cutTime);
                     } else {
                         saver.noteChange();
@@ -238,6 +266,7 @@ final class TableReplica {
 
     private void restore(TableFiles.SavedTable saved) {
         table = saved.table();
+        room.handOver();
         unfitBytes = 0;
         isBrokenOff = false;
         moveTo(saved.through());
@@ -308,7 +337,7 @@ final class TableReplica {
      */
     private boolean wouldEndNode(long rows) {
         long peakBytes = memory().usedBytes() + rows * rowBytes + table.copyBytesFor(rows);
-        return rows > 0 && peakBytes > MOST_SHARES_AT_PEAK * memory().mostBytes();
+        return rows > 0 && (peakBytes > MOST_SHARES_AT_PEAK * memory().mostBytes() || !room.fits(0));
     }
 
     /** Near the limit, replaced rows are freed as soon as they may matter, however few they are among the others. */

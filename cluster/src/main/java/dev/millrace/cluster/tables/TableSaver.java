@@ -29,6 +29,7 @@ final class TableSaver {
     private final Clock clock;
     private final DiskAccount disk;
     private final TableFiles files;
+    private final LoadRoom room;
     private final WorkQueue io;
     private final WorkQueue serving;
     private long savedThrough;
@@ -47,7 +48,8 @@ final class TableSaver {
     private boolean saving;
 
     /** {@code emptyThrough} is the last instant before the table was created, for which there is nothing to save. */
-    TableSaver(Environment environment, int tableId, long emptyThrough) {
+    TableSaver(Environment environment, int tableId, long emptyThrough, LoadRoom room) {
+ this.room = room;
         clock = environment.clock();
         disk = environment.diskAccount();
         files = new TableFiles(environment.disk(), tableId);
@@ -63,7 +65,7 @@ final class TableSaver {
     void read(Schema schema, Consumer<TableFiles.@Nullable SavedTable> then) {
         io.<Runnable>submit(
                 () -> {
-                    TableFiles.SavedTable saved = files.read(schema);
+                    TableFiles.SavedTable saved = files.read(schema, room);
                     if (saved == null) {
                         return () -> then.accept(null);
                     }
@@ -88,7 +90,7 @@ final class TableSaver {
     FileFetch.Order<TableFiles.SavedTable> orderFor(
             Schema schema, Function<Piece.Wanted, Record> requestFor, BooleanSupplier isWanted) {
         return new FileFetch.Order<>(
-                files.spool(), io, requestFor, (in, mark) -> TableFiles.decode(schema, in, mark), isWanted);
+                files.spool(), io, requestFor, (in, mark) -> TableFiles.decode(schema, in, mark, room), isWanted);
     }
 
     /** Call when the table has changed, or was replaced by another node's. */
@@ -143,7 +145,7 @@ final class TableSaver {
     void delete() {
         deleted = true;
         disk.setAside(files.name(), 0, 0);
-        io.post(files::delete);
+        io.run(files::delete, room::handOver);
     }
 
     private void mark(Position through) {

@@ -1,5 +1,7 @@
 package dev.millrace.engine.derived;
 
+import java.util.function.ToLongFunction;
+import dev.millrace.sql.plan.TableLookup;
 import dev.millrace.engine.sharing.FoldShape;
 import dev.millrace.records.ColumnType;
 import dev.millrace.sql.plan.Expr;
@@ -21,11 +23,12 @@ public record RowWeight(long fixedBytes, int copies) {
     /** A key, a number as text, or an aggregate's state of one value. */
     private static final int VALUE_BYTES = 32;
 
-    public static RowWeight of(QueryPlan reader) {
+    /** {@code longestText} gives the bytes of a joined column. */
+    public static RowWeight of(QueryPlan reader, ToLongFunction<TableLookup> longestText) {
         Int2IntOpenHashMap copiesByColumn = new Int2IntOpenHashMap();
         long fixedBytes = 0;
         for (Expr held : FoldShape.inGraph(reader).expressions()) {
-            fixedBytes += weigh(held, copiesByColumn);
+            fixedBytes += weigh(held, copiesByColumn, longestText);
         }
         return new RowWeight(
                 fixedBytes, copiesByColumn.values().intStream().max().orElse(1));
@@ -39,12 +42,15 @@ public record RowWeight(long fixedBytes, int copies) {
         return rows * fixedBytes + rowsBytes * copies;
     }
 
-    private static long weigh(Expr held, Int2IntOpenHashMap copiesByColumn) {
-        if (held instanceof Expr.TextLiteral literal) {
+    private static long weigh(Expr held, Int2IntOpenHashMap copiesByColumn, ToLongFunction<TableLookup> longestText) {
+        TableLookup joined = TableLookup.of(held);
+        if (joined != null && joined.type() == ColumnType.VARCHAR) {
+            return Math.max(VALUE_BYTES, longestText.applyAsLong(joined));
+        } else if (held instanceof Expr.TextLiteral literal) {
             return literal.value().getBytes(StandardCharsets.UTF_8).length;
         } else if (held.type() == ColumnType.VARCHAR && held instanceof Expr.Call call) {
             LongSummaryStatistics operands = call.operands().stream()
-                    .mapToLong(operand -> weigh(operand, copiesByColumn))
+                    .mapToLong(operand -> weigh(operand, copiesByColumn, longestText))
                     .summaryStatistics();
             boolean picksOne = call.operator() == Operator.CASE || call.operator() == Operator.COALESCE;
             return picksOne ? operands.getMax() : operands.getSum();

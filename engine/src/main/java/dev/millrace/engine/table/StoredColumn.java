@@ -28,6 +28,7 @@ final class StoredColumn {
 
     private final Map<String, String> commonTexts = new HashMap<>();
     private long textBytes;
+    private int longestTextBytes;
 
     StoredColumn(ColumnType type, int capacity) {
         this.type = type;
@@ -63,6 +64,7 @@ final class StoredColumn {
         grown.nulls = nulls == null ? null : Arrays.copyOf(nulls, newCapacity);
         grown.commonTexts.putAll(commonTexts);
         grown.textBytes = textBytes;
+        grown.longestTextBytes = longestTextBytes;
         return grown;
     }
 
@@ -75,7 +77,11 @@ final class StoredColumn {
                 + (nulls == null ? 0 : capacity);
     }
 
-    void set(int row, ColumnVector from, int at) {
+    int longestTextBytes() {
+ return longestTextBytes;
+ }
+
+ void set(int row, ColumnVector from, int at) {
         if (from.isNull(at)) {
             if (nulls == null) {
                 nulls = new boolean[capacity];
@@ -184,7 +190,9 @@ final class StoredColumn {
         if (commonTexts.size() <= capacity / ROWS_PER_COMMON_TEXT) {
             commonTexts.put(text, text);
         }
-        textBytes += bytesOf(text);
+        long bytes = bytesOf(text);
+ textBytes += bytes;
+        longestTextBytes = (int) Math.max(longestTextBytes, bytes);
         return text;
     }
 }

@@ -1,5 +1,9 @@
 package dev.millrace.engine.table;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.LongPredicate;
+import java.util.Objects;
+import java.util.List;
 import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.ColumnVector;
 import dev.millrace.records.Invariants;
@@ -61,6 +65,13 @@ public final class Table {
     /** An estimate of the heap that it takes. */
     public long retainedBytes() {
         return retainedBytes;
+    }
+
+    /** By column, the most that a text of any of its rows takes. */
+    public List<Integer> longestTextBytes() {
+        return IntStream.range(0, schema.types().size())
+                .mapToObj(column -> store.column(column).longestTextBytes())
+                .toList();
     }
 
     public int rowCountAt(long time) {
@@ -182,10 +193,22 @@ public final class Table {
     }
 
     public static Table decode(Schema schema, ByteReader in) {
-        Table table = withRoomFor((int) in.getUnsigned(), schema, in.getSigned());
+        return Objects.requireNonNull(decode(schema, in, bytes -> true));
+    }
+
+    /** Null as soon as what it takes, or is about to, does not fit. */
+    public static @Nullable Table decode(Schema schema, ByteReader in, LongPredicate fits) {
+        int rows = (int) in.getUnsigned();
+        if (!fits.test(capacityFor(rows, schema) * TableSizes.rowBytes(schema))) {
+            return null;
+        }
+        Table table = withRoomFor(rows, schema, in.getSigned());
         in.getUnsigned();
         while (in.remaining() > 0) {
             table = table.with(CHANGE.read(in));
+            if (!fits.test(table.retainedBytes())) {
+                return null;
+            }
         }
         return table;
     }
