@@ -17,4 +17,11 @@ A rerun serves a whole lane, and so still wanted the table. Such a batch is now 
 
 **Cost.** All streams still wait for those 10 s. An alarm that was split off stays in its fork for good. The table still holds the log's cut, since its later changes may yet be needed.
 
-**What is left, by reading.** If every replica died after the log had allowed a shard's next checkpoint and before any had written it, that shard must still join the records up to there. All streams then wait as they did, until the table is given up.
+## If every replica died just before a checkpoint
+
+A model reading the fix found this. A split is dated at its shard's floor, which rises before a checkpoint is written. If no replica lived to write it, the shard still had to join the records up to there, and all its queries waited.
+`TablesTest.orIfEveryReplicaDiedJustBeforeACheckpoint` cuts the power in that instant, and failed.
+
+From level 8, such a replica asks for the floor to be lowered to where it stands, once those that are up have said that they have nothing later. It writes no checkpoint until it has the answer, so the fork has one to start from.
+The shard's reach takes the old floor's place, so no stop is dated before a window that was given. A replica that does have a later checkpoint raises the floor again, as it always did.
+Readers are now split off only by a replica that has reached its floor. At level 7 the shard still waits until the table is given up, or the upgrade is finalized.

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.server.runtime.Address;
 import dev.millrace.server.runtime.FreePorts;
-import dev.millrace.testkit.KnownBug;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -63,7 +62,6 @@ class SmallerHeapTest {
         assertAllOutliveASmallHeap();
     }
 
-    
     @Test
     void norAsItLoadsItsTables() throws Exception {
         startAll("-Xmx1200m");

@@ -95,7 +95,8 @@ class DerivedMemoryTest {
         scene.sql(
                 0,
                 each(2, below::formatted) + "CREATE QUERY above AS SELECT k" + columns
-                        + " FROM (SELECT * FROM below0 UNION ALL SELECT * FROM below1) " + join + " GROUP BY window_end, k ORDER BY k");
+                        + " FROM (SELECT * FROM below0 UNION ALL SELECT * FROM below1) " + join
+                        + " GROUP BY window_end, k ORDER BY k");
         for (int second = 0; second < seconds; second++) {
             long stamp = first + 1000L * second;
             send("m0", "ts,k,v,t\n" + each(keys, k -> stamp + "," + k + ",0.1," + stamp + text + "\n"));

@@ -3,8 +3,12 @@ package dev.millrace.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.millrace.cluster.Node;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.delivery.Subscription;
+import dev.millrace.cluster.runtime.MemoryUse;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.ShardId;
 import dev.millrace.records.Ack;
 import dev.millrace.records.ResultValues;
 import dev.millrace.records.text.RecordFormat;
@@ -15,8 +19,11 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each record has one id, and the query gives the feeder that it finds, or -1. */
 class TablesTest {
@@ -160,6 +167,40 @@ class TablesTest {
         assertThat(firstValuesOf("q")).contains(2L);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"j", "silent"})
+    void orIfEveryReplicaDiedJustBeforeACheckpoint(String reader) {
+        scene.sql(0, SILENT);
+        scene.await(load(0, "id,feeder\n1,17\n"));
+        scene.world.runFor(90_000);
+        ClusterView view = ((Node) scene.node(0)).view();
+        ShardId shard = view.catalog().queries().stream()
+                .filter(query -> query.name().key().equals(reader))
+                .findAny()
+                .orElseThrow()
+                .shard();
+        for (int checkpoint = 0; checkpoint < 2; checkpoint++) {
+            scene.await(scene.ingest(0, 1, 1));
+            long floor = view.shardMap().floorOf(shard);
+            assertThat(scene.world.runUntil(() -> view.shardMap().floorOf(shard) > floor, 20_000))
+                    .isTrue();
+        }
+        for (Host host : scene.fleet.hosts()) {
+            host.machine().cutPower();
+            host.machine().disk().deleteAll("tables/");
+        }
+        scene.world.runFor(40_000);
+
+        CompletableFuture<Ack> later = scene.ingest(1, 2, 1);
+        scene.world.runFor(1000);
+        assertThat(later).as("a later record").isCompleted();
+        assertThat(firstValuesOf("q")).containsExactly(1L, 1L, 2L);
+        assertThat(scene.await(scene.node(0).status()).shards())
+                .filteredOn(each -> each.shard().equals(shard.toString()))
+                .singleElement()
+                .matches(each -> each.lagMs() < 2000, "is not held up");
+    }
+
     @Test
     void andThoseGoOnIfACopyTurnsUp() {
         Scene five = new Scene(5, "SELECT id FROM s");
@@ -186,6 +227,43 @@ class TablesTest {
 
         assertThat(five.results()).containsExactly(1L, 17L, 2L);
         assertThat(five.await(five.node(0).status()).shards()).allMatch(shard -> shard.lagMs() < 2000);
+    }
+
+    @Test
+    void aSavedTableThatTheHeapHasNoRoomForWaitsOnDisk() {
+        scene.sql(
+                0,
+                "CREATE TABLE notes (id BIGINT PRIMARY KEY, note VARCHAR);"
+                        + "CREATE QUERY noted AS SELECT LENGTH(notes.note) FROM s JOIN notes USING (id)");
+        String rows = IntStream.range(1000, 4000)
+                .mapToObj(id -> id + "," + id + "z".repeat(996))
+                .collect(Collectors.joining("\n", "id,note\n", "\n"));
+        scene.await(scene.node(0).ingest("notes", RecordFormat.CSV, utf8(rows), null));
+        scene.world.runFor(40_000);
+
+        restartAllWith(4 << 20);
+        assertThat(scene.machine(0).memory().share(MemoryUse.TABLES).usedBytes())
+                .as("the tables' bytes")
+                .isLessThan(2 << 20);
+        assertThat(scene.await(scene.node(0).status()).problems())
+                .anyMatch(problem -> problem.contains("no room in its heap for table notes"));
+        scene.await(scene.ingest(0, 1000, 1));
+        scene.world.runFor(20_000);
+        assertThat(firstValuesOf("j")).containsExactly(-1L);
+
+        restartAllWith(256 << 20);
+        assertThat(firstValuesOf("noted")).containsExactly(1000L);
+        assertThat(scene.await(scene.node(0).status()).problems()).isEmpty();
+    }
+
+    /** The first node must fetch its tables from the others. */
+    private void restartAllWith(long heapBytes) {
+        for (Host host : scene.fleet.hosts()) {
+            host.machine().setMemory(heapBytes, heapBytes);
+            host.machine().kill();
+        }
+        scene.machine(0).disk().deleteAll("tables/");
+        scene.world.runFor(20_000);
     }
 
     private void loseEveryCopy() {

@@ -1,6 +1,5 @@
 package dev.millrace.cluster.derived;
 
-import dev.millrace.sql.plan.TableLookup;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.DerivedStream;
 import dev.millrace.cluster.view.RootClocks;
@@ -11,6 +10,7 @@ import dev.millrace.engine.table.Table;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.records.Condition.Derived.Mark;
 import dev.millrace.records.Condition.Derived.Place;
+import dev.millrace.sql.plan.TableLookup;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;

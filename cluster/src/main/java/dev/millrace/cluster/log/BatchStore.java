@@ -35,7 +35,7 @@ final class BatchStore {
     private final Clock clock;
     private final Loop loop;
     private final ClusterView view;
- private final DiskAccount account;
+    private final DiskAccount account;
     private final BatchSegments segments;
     private final WorkQueue writer;
     private final WorkQueue reader;
@@ -49,7 +49,7 @@ final class BatchStore {
     private boolean compacting;
 
     BatchStore(Environment environment, ClusterView view) {
- this.view = view;
+        this.view = view;
         clock = environment.clock();
         loop = environment.loop();
         nextSync = new Reminder(loop, clock, () -> {
@@ -89,7 +89,7 @@ final class BatchStore {
     /** Its sync waits for company for so long, or until a copy comes that does not wait. */
     void write(Copy copy, long waitMs, Consumer<Copy.Verdict> then) {
         if (isFullFor(useOf(view.derived().get(copy.streamId()) != null, copy.rows()))) {
- then.accept(Copy.Verdict.DISK_FULL);
+            then.accept(Copy.Verdict.DISK_FULL);
         } else if (unsynced.isFull()) {
             then.accept(Copy.Verdict.BUSY);
         } else {

@@ -141,7 +141,9 @@ final class Intake {
                     ErrorCode.UNAVAILABLE,
                     "this node has not heard from the sequencer for " + ticks.silenceMs() + " ms; nothing was applied");
         }
-        return store.isFullFor(BatchStore.useOf(isDerived, body)) || (!isDerived && copier.areHoldersFull()) ? Copier.diskFull() : null;
+        return store.isFullFor(BatchStore.useOf(isDerived, body)) || (!isDerived && copier.areHoldersFull())
+                ? Copier.diskFull()
+                : null;
     }
 
     private void refuse(CompletableFuture<Ack> reply, MillraceException error) {

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.sequencer;
 
+import dev.millrace.cluster.placement.FloorRule;
 import dev.millrace.cluster.placement.Lookalikes;
 import dev.millrace.cluster.placement.SplitRule;
 import dev.millrace.cluster.ticks.Envelope;
@@ -13,7 +14,6 @@ import dev.millrace.cluster.view.OnBehalf;
 import dev.millrace.cluster.view.Outcome;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.ShardId;
-import dev.millrace.cluster.view.ShardMap;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.cluster.view.Tick;
 import dev.millrace.cluster.view.TickBatch;
@@ -393,7 +393,9 @@ public final class SequencerState {
         } else if (submission instanceof Submission.OutOfDisk outOfDisk) {
             SplitRule.apply(outOfDisk, view, this::make, stop -> registry.stop(stop, this::make));
         } else if (submission instanceof Submission.RaiseFloor raise) {
-            raiseFloor(raise);
+            FloorRule.apply(raise, view.shardMap(), this::make);
+        } else if (submission instanceof Submission.LowerFloor lower) {
+            FloorRule.apply(lower, view, this::make);
         } else if (submission instanceof Submission.RaiseReaches raise) {
             view.shardMap().raiseReaches(raise.reaches(), this::make);
         } else if (submission instanceof Submission.RenewLease renewal) {
@@ -441,13 +443,6 @@ public final class SequencerState {
 
     private void split(Submission.Outgrown request) {
         SplitRule.apply(request, view, this::make, stop -> registry.stop(stop, this::make));
-    }
-
-    private void raiseFloor(Submission.RaiseFloor raise) {
-        ShardMap map = view.shardMap();
-        if (raise.time() > map.floorOf(raise.shard()) && map.mayRaiseFloor(raise.shard(), raise.time())) {
-            make(new Change.FloorRaised(raise.shard(), raise.time()));
-        }
     }
 
     private void giveUp(Decision.GiveUpQuery decision) {

@@ -11,6 +11,7 @@ import dev.millrace.cluster.view.Outcome;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.ShardMap;
 import dev.millrace.cluster.view.Submission;
+import dev.millrace.engine.time.Edition;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,7 @@ final class CheckpointSaver {
     private @Nullable Checkpoint unsaved;
     private @Nullable Checkpoint saving;
     private boolean askingForLoaded;
+    private boolean lowering;
     private boolean closed;
     private long checkpointedThrough;
     private long lossesKnownAt;
@@ -74,6 +76,28 @@ final class CheckpointSaver {
             askingForLoaded = true;
             ticks.submit(new Submission.RaiseFloor(shard, checkpointedThrough), outcome -> askingForLoaded = false);
         }
+    }
+
+    /** Nothing is written until the view has the answer, so this disk keeps what a child of that time starts from. */
+    void lowerFloor(long time) {
+        if (!lowering
+                && !isBusy()
+                && checkpointedThrough <= time
+                && ticks.view().follows(Edition.EIGHTH)) {
+            lowering = true;
+            askToLower(new Submission.LowerFloor(shard, ticks.view().shardMap().floorOf(shard), time));
+        }
+    }
+
+    private void askToLower(Submission.LowerFloor request) {
+        ticks.submit(
+                request,
+                outcome -> loop.schedule(LONGEST_WAIT_MS, () -> {
+                    lowering = !closed && !(outcome instanceof Outcome.Done);
+                    if (lowering) {
+                        askToLower(request);
+                    }
+                }));
     }
 
     boolean isBusy() {
@@ -156,7 +180,7 @@ final class CheckpointSaver {
         long bytes = checkpoint.state().length();
         disk.setAside(name(), storedBytes, bytes);
         boolean isBelowFloor = checkpoint.time() <= map.floorOf(shard);
-        if (isBelowFloor ? !disk.beginSave(bytes) : !disk.hasRoomToSave(bytes)) {
+        if (lowering || (isBelowFloor ? !disk.beginSave(bytes) : !disk.hasRoomToSave(bytes))) {
             // A later one may be smaller, once a query has been dropped.
             loop.schedule(RETRY_MS, unsaved == null ? () -> writeBelowFloor(checkpoint) : this::saveNext);
         } else if (isBelowFloor) {

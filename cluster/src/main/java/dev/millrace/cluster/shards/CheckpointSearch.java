@@ -64,6 +64,7 @@ final class CheckpointSearch {
     private boolean closed;
     private boolean takesAnyLater;
     private long lastFetchMs;
+    private long nonePast = Long.MIN_VALUE;
     private long searchAtMs = Long.MIN_VALUE;
 
     CheckpointSearch(
@@ -106,6 +107,11 @@ final class CheckpointSearch {
 
     boolean isUnderWay() {
         return searching;
+    }
+
+    /** Whether every replica that is up has just said that it has nothing of use to one at this time. */
+    boolean foundNonePast(long time) {
+        return nonePast == time;
     }
 
     /** The next search begins by reading this disk's checkpoint again. */
@@ -254,6 +260,7 @@ final class CheckpointSearch {
             if (closed) {
                 return;
             }
+            nonePast = allSaidNo(outcome) ? have : Long.MIN_VALUE;
             boolean nobodyHasOne = allSaidNo(outcome) && up.size() == others.size();
             advice = allSaidNo(outcome) && (!isRunning() || wouldGiveUp)
                     ? Redundancy.adviceOnSilent(others, view)

@@ -10,7 +10,6 @@ import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Fork;
-import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.NamedLosses;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.Submission;
@@ -24,7 +23,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -33,7 +31,6 @@ import org.slf4j.LoggerFactory;
  * the checkpoints that its {@link CheckpointSearch} finds, and hands on the results and checkpoints of that run.
  */
 final class Replica {
-    private static final int MOST_NAMED_ALARMS = 10;
     /** Nobody waits for a shard that every query has left, so it only has to keep the cut moving. */
     private static final long EMPTIED_STEP_MS = 1000;
 
@@ -194,27 +191,21 @@ final class Replica {
                         + advice;
     }
 
-    /** Names the alarms that are holding back. Every replica knows, so only the first that is up tells. */
     @Nullable
     String holdingBack() {
-        List<Long> alarmIds = run == null ? List.of() : run.holdingBack();
-        boolean tells = !alarmIds.isEmpty()
-                && view.replicaMembers(shard.partition()).stream()
-                        .filter(Member::up)
-                        .limit(1)
-                        .anyMatch(member ->
-                                member.address().equals(context.environment().address()));
-        if (!tells) {
-            return null;
+        return run == null ? null : HeldAlarms.problem(run.holdingBack(), shard, context);
+    }
+
+    /** Whether a split would free it of the work that it has yet to do for some queries. */
+    boolean hasReachedFloor() {
+        return run != null && run.advancedTo() >= view.shardMap().floorOf(shard);
+    }
+
+    /** For a replica that cannot go on. The floor may be that of a checkpoint which no replica lived to write. */
+    void lowerFloorIfUnreached() {
+        if (run != null && !hasReachedFloor() && search.foundNonePast(run.advancedTo())) {
+            saver.lowerFloor(shard.lane().epochStart(run.advancedTo()));
         }
-        String names = alarmIds.stream()
-                .map(view.catalog()::query)
-                .filter(Objects::nonNull)
-                .limit(MOST_NAMED_ALARMS)
-                .map(alarm -> alarm.name().written())
-                .collect(Collectors.joining(", "));
-        return "alarms are holding back, since a gap in their windows could explain the verdict: " + names
-                + (alarmIds.size() > MOST_NAMED_ALARMS ? " and others" : "");
     }
 
     void discard() {

@@ -25,6 +25,7 @@ import dev.millrace.records.wire.Bytes;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -197,12 +198,20 @@ public final class ShardHost implements Ticks.Listener {
             followPlacement(self);
         }
         context.dropped().review(replicas);
-        context.tables().splitOffStuckReaders(shard -> {
-            Replica replica = replicas.get(shard);
-            return replica != null && replica.lagMs() > HELD_UP_MS;
-        });
+        if (context.tables().isAnyStuck()) {
+            shedStuckReaders();
+        }
         inTurn().forEach(Replica::onTick);
         chaseUnlessResting();
+    }
+
+    private void shedStuckReaders() {
+        Map<ShardId, Replica> heldUp = new LinkedHashMap<>(replicas);
+        heldUp.entrySet()
+                .removeIf(each -> each.getKey().isForked() || each.getValue().lagMs() <= HELD_UP_MS);
+        heldUp.values().forEach(Replica::lowerFloorIfUnreached);
+        heldUp.values().removeIf(replica -> !replica.hasReachedFloor());
+        context.tables().splitOffStuckReaders(heldUp::containsKey);
     }
 
     public List<NodeReport.ShardProgress> progress() {

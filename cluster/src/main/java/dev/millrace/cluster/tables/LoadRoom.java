@@ -43,11 +43,11 @@ final class LoadRoom {
     }
 
     /** The copy that did not fit may be gone. */
- void forgetNeed() {
- neededBytes = 0;
- }
+    void forgetNeed() {
+        neededBytes = 0;
+    }
 
- /** The least that the last copy would have taken, or 0 if it was read. */
+    /** The least that the last copy would have taken, or 0 if it was read. */
     long neededBytes() {
         return neededBytes;
     }

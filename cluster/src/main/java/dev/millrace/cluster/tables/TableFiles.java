@@ -57,7 +57,7 @@ final class TableFiles {
     @Nullable
     SavedTable read(Schema schema, LoadRoom room) {
         room.forgetNeed();
- rows.spool().delete();
+        rows.spool().delete();
         Bytes markBytes = readMark();
         return rows.check().isIntact() ? rows.readWith(in -> decode(schema, in, markBytes, room)) : null;
     }

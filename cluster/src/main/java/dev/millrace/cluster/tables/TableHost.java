@@ -98,11 +98,13 @@ public final class TableHost implements Ticks.Listener, TableSource {
                         .forEach(id -> new TableFiles(disk, id).delete()));
     }
 
-    /** Has the queries that read a stuck table leave those founding shards that are held up. Call it on every tick. */
+    public boolean isAnyStuck() {
+        return !replicas.isEmpty() && replicas.values().stream().anyMatch(TableReplica::isStuck);
+    }
+
+    /** Has the queries that read a stuck table leave those founding shards that are held up. It may be called on every tick. */
     public void splitOffStuckReaders(Predicate<ShardId> isHeldUp) {
-        if (!replicas.isEmpty()) {
-            readers.splitOff(replicas.keySet().stream().filter(this::isStuck).toList(), isHeldUp);
-        }
+        readers.splitOff(replicas.keySet().stream().filter(this::isStuck).toList(), isHeldUp);
     }
 
     /** Nothing will read a dropped table that no query ever joined. */

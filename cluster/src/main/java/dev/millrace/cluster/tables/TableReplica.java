@@ -168,7 +168,8 @@ final class TableReplica {
     @Nullable
     String problem() {
         if (room.neededBytes() > 0) {
-            return node.environment().address() + " has no room in its heap for table " + stream.name().written()
+            return node.environment().address() + " has no room in its heap for table "
+                    + stream.name().written()
                     + "; give it more memory, or drop the table and run 'millrace accept-loss'";
         }
         if (unfitBytes > 0 || isBrokenOff) {
@@ -254,8 +255,8 @@ final class TableReplica {
                         stream.schema(), wanted -> new TableRequest(stream.id(), cutTime, wanted), () -> !stopped),
                 saved -> {
                     if (saved == null && room.isShort()) {
- rest();
- } else if (saved == null) {
+                        rest();
+                    } else if (saved == null) {
                         ask(peers.subList(1, peers.size()), cutTime);
                     } else {
                         saver.noteChange();

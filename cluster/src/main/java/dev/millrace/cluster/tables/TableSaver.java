@@ -49,7 +49,7 @@ final class TableSaver {
 
     /** {@code emptyThrough} is the last instant before the table was created, for which there is nothing to save. */
     TableSaver(Environment environment, int tableId, long emptyThrough, LoadRoom room) {
- this.room = room;
+        this.room = room;
         clock = environment.clock();
         disk = environment.diskAccount();
         files = new TableFiles(environment.disk(), tableId);

@@ -262,7 +262,7 @@ public sealed interface Change
 
     record ForkStaged(ShardId shard, Fork.Stage stage) implements Change {}
 
-    /** The shard's replicas may save checkpoints through this time, and no later split of it is dated earlier. */
+    /** The shard's replicas may save checkpoints through this time, and its splits are dated there. Only {@link Submission.LowerFloor} makes it fall. */
     record FloorRaised(ShardId shard, long time) implements Change {}
 
     record ReachesRaised(List<Reach> reaches) implements Change {}

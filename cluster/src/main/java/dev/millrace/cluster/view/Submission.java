@@ -40,7 +40,8 @@ public sealed interface Submission
                 Submission.FinalizeUpgrade,
                 Submission.CutTableHistory,
                 Submission.MoveNotedSink,
-                Submission.Numbered {
+                Submission.Numbered,
+                Submission.LowerFloor {
     /** Changes nothing. Its receipt is a tick that was committed after it was made. */
     record Barrier() implements Submission {}
 
@@ -127,6 +128,9 @@ public sealed interface Submission
 
     /** A replica asks to save a checkpoint of this time. The answer is in the view: see {@link Change.FloorRaised}. */
     record RaiseFloor(ShardId shard, long time) implements Submission {}
+
+    /** From the eighth edition. No replica can reach the shard's floor again, so one asks for splits to be dated where it stands. */
+    record LowerFloor(ShardId shard, long from, long to) implements Submission {}
 
     /** The answer is in the view: see {@link ShardMap#reachOf}. */
     record RaiseReaches(List<Reach> reaches) implements Submission {}

@@ -1,15 +1,15 @@
 package dev.millrace.engine.derived;
 
-import java.util.function.ToLongFunction;
-import dev.millrace.sql.plan.TableLookup;
 import dev.millrace.engine.sharing.FoldShape;
 import dev.millrace.records.ColumnType;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Operator;
 import dev.millrace.sql.plan.QueryPlan;
+import dev.millrace.sql.plan.TableLookup;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.nio.charset.StandardCharsets;
 import java.util.LongSummaryStatistics;
+import java.util.function.ToLongFunction;
 
 /**
  * The most that a reader's partial takes for one row. A piece is folded whole, so one that weighed too much would stop that reader.

@@ -78,10 +78,10 @@ final class StoredColumn {
     }
 
     int longestTextBytes() {
- return longestTextBytes;
- }
+        return longestTextBytes;
+    }
 
- void set(int row, ColumnVector from, int at) {
+    void set(int row, ColumnVector from, int at) {
         if (from.isNull(at)) {
             if (nulls == null) {
                 nulls = new boolean[capacity];
@@ -191,7 +191,7 @@ final class StoredColumn {
             commonTexts.put(text, text);
         }
         long bytes = bytesOf(text);
- textBytes += bytes;
+        textBytes += bytes;
         longestTextBytes = (int) Math.max(longestTextBytes, bytes);
         return text;
     }

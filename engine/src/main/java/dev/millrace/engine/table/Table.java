@@ -1,9 +1,5 @@
 package dev.millrace.engine.table;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.LongPredicate;
-import java.util.Objects;
-import java.util.List;
 import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.ColumnVector;
 import dev.millrace.records.Invariants;
@@ -13,9 +9,13 @@ import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.records.wire.Codec;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A table at every instant from its {@link #horizon} on, as far as the changes that it was given go. It never changes, so

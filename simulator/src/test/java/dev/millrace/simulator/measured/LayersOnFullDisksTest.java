@@ -2,13 +2,11 @@ package dev.millrace.simulator.measured;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.millrace.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** Disks that take no more records still have room for results. */
 final class LayersOnFullDisksTest {
     @Test
-    
     void aReaderGivesTheWindowsOfRecordsThatWereAcknowledged() {
         Desk desk = new Desk("""
                 CREATE STREAM s (ts TIMESTAMP, kw BIGINT);
