@@ -12,4 +12,4 @@ A model testing that fix found that after a stall of 2 s, a clock that was 3 s s
 Another model found that a clock which was 900 ms slow still won, since only a difference of over 1 s counted. Now a median that has fallen behind the running time gives way to any possible one that is nearer to it
 (`AgreedClockTest.aClockThatIsOnlyALittleSlow...`).
 
-If all nodes were down for longer than a clock is slow, and only two return, nothing tells which is right. The earlier still counts until the third returns, since time can jump forward and cannot go back.
+If all nodes were down for longer than a clock is slow, and only two return, the running time tells nothing. That is [H51](h51-slow-clock-wins-a-tie.md).

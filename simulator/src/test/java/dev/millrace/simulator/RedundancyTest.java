@@ -1,5 +1,10 @@
 package dev.millrace.simulator;
 
+import dev.millrace.simulator.fleet.Operator;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -37,6 +42,46 @@ class RedundancyTest {
         scene.world.runFor(10_000);
         assertThat(scene.await(scene.node(0).status()).ready()).isTrue();
         assertThat(problems(scene)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aDrainedNodeThatWasDeclaredLostReturnsDrained(boolean restarts) {
+        Scene scene = new Scene(4, SELECT);
+        scene.await(scene.ingest(3, 1, 10));
+        scene.await(drain(scene, 0, 3));
+        scene.world.runFor(10_000);
+        scene.world.network().isolate("n3:7000");
+        scene.world.runFor(5000);
+        for (int declared = 0; declared < 2; declared++) {
+            scene.await(scene.node(0).setStanding("n3:7000", Member.Standing.LOST));
+        }
+        assertThat(stateOf(scene, 3)).isEqualTo("lost");
+
+        if (restarts) {
+            scene.machine(3).kill();
+        }
+        scene.world.network().heal();
+        scene.world.runFor(10_000);
+
+        assertThat(stateOf(scene, 3)).isEqualTo("drained");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4, 0", "4, 3", "5, 1", "7, 2", "7, 6"})
+    void aNodeStaysDrainedWhileNoOtherFails(int nodes, int drained) {
+        Scene scene = new Scene(nodes, SELECT);
+        scene.await(scene.ingest(drained, 1, 5000));
+        scene.await(drain(scene, 0, drained));
+        List<String> states = new ArrayList<>();
+        for (int look = 0; look < 800; look++) {
+            var unused = scene.ingest((drained + 1) % nodes, 1, 1);
+            states.add(scene.await(scene.node(0).status().handle((status, noLeader) -> status == null
+                    ? "draining"
+                    : Operator.stateOf(scene.fleet.hosts().get(drained), status))));
+            scene.world.runFor(20);
+        }
+        assertThat(states.stream().dropWhile("draining"::equals).distinct()).containsExactly("drained");
     }
 
     @Test
@@ -98,6 +143,10 @@ class RedundancyTest {
 
     private static CompletableFuture<Void> drain(Scene scene, int asked, int node) {
         return scene.node(asked).setStanding(scene.machine(node).address(), Member.Standing.DRAINING);
+    }
+
+    private static String stateOf(Scene scene, int node) {
+        return Operator.stateOf(scene.fleet.hosts().get(node), scene.await(scene.node(0).status()));
     }
 
     private static List<String> problems(Scene scene) {

@@ -102,7 +102,7 @@ final class Doubts {
                 (id, senders) -> decide.accept(new Decision.Make(new Change.SendersChanged(id, senders, List.of()))));
         unrecorded.clear();
         words.keySet()
-                .removeIf(id -> view.member(id).isReserve() || view.member(id).standing() == Member.Standing.LOST);
+                .removeIf(id -> view.member(id).isReserve() || view.member(id).isLost());
         words.forEach((id, word) -> {
             if (!word.hasRequestsWaiting && !view.mayBeSentRows(view.member(id))) {
                 word.throughMs = nowMs;

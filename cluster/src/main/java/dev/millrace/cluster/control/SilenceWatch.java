@@ -140,7 +140,7 @@ final class SilenceWatch {
             for (Member member : view.members()) {
                 Absence before = view.absence(member);
                 Absence now = member.isReserve() ? null : absenceOf(member, before);
-                boolean counts = member.standing() != Member.Standing.LOST;
+                boolean counts = !member.isLost();
                 NodeReport last = before == null && isSilent(member) ? lastWordsOf(member) : null;
                 if (last != null) {
                     // Its next start, and the next leader, need not wait for those that know another node.

@@ -59,6 +59,12 @@ final class AgreedClock {
     /** The latest time that was agreed, less the steady clock then. */
     private OptionalLong runningOffsetMs = OptionalLong.empty();
 
+    /** Whether anything has borne out the running time. After a shutdown it only continues whichever clock was chosen first. */
+    private boolean isSettled;
+
+    /** Until then, how much later the median of all the voters' clocks may be than the time that was chosen, or else 0. */
+    private long tiedByMs;
+
     private long doubtEndsAtMs = Long.MAX_VALUE;
 
     /** Until then, readings may come from nodes that have yet to hear that their step is believed. */
@@ -77,6 +83,7 @@ final class AgreedClock {
     /** For a follower, so that it knows a jump for one when it comes to lead. */
     void observeTick(long time) {
         runningOffsetMs = OptionalLong.of(time - clock.steadyMs());
+        isSettled |= Math.abs(clock.wallMs() - time) <= JUMP_MS;
     }
 
     void observe(String node, long wallMs, long heldStepMs) {
@@ -112,6 +119,7 @@ final class AgreedClock {
         readings.replaceAll((node, latest) ->
                 new ArrayDeque<>(latest.stream().map(Reading::believed).toList()));
         believesStepsUntilMs = steadyMs + READING_LIFE_MS;
+        isSettled = true;
         runningOffsetMs = OptionalLong.of(shownMs - steadyMs);
         LOG.warn("The voters' step is believed, since the producers' clocks or a node's kept time agree with it");
     }
@@ -130,7 +138,14 @@ final class AgreedClock {
         return OptionalLong.of(agreedMs);
     }
 
-    /** What the voters' clocks show, with the steps that {@link #nowMs} ignores. */
+    Optional<String> problem() {
+        return tiedByMs == 0
+                ? Optional.empty()
+                : Optional.of("The voters' clocks disagree by " + tiedByMs / 1000 + " s, and too few voters run to tell which is"
+                        + " right. Records are stamped by the earlier. Set the clocks, and restart the node whose clock was wrong.");
+    }
+
+    /** What the voters' clocks show, with the steps that {@link #nowMs} ignores. The later side of a tie is doubted just as a step is. */
     OptionalLong shownMs(List<String> voters) {
         SteadiedClock.Reading ownReading = own.read();
         return median(voters, ownReading.timeMs() + ownReading.heldStepMs(), clock.steadyMs(), true);
@@ -159,7 +174,17 @@ final class AgreedClock {
             }
         }
         Arrays.sort(times, 0, known);
-        return known <= voters.size() / 2 ? OptionalLong.empty() : OptionalLong.of(choose(times, known, steadyMs));
+        if (known <= voters.size() / 2) {
+            return OptionalLong.empty();
+        }
+        long chosenMs = choose(times, known, steadyMs);
+        if (withSteps) {
+            return OptionalLong.of(tiedByMs > 0 ? times[voters.size() / 2] : chosenMs);
+        }
+        long leadMs = times[voters.size() / 2] - chosenMs;
+        isSettled |= leadMs <= JUMP_MS;
+        tiedByMs = isSettled ? 0 : leadMs;
+        return OptionalLong.of(chosenMs);
     }
 
     /**

@@ -276,7 +276,7 @@ public final class AuditLog {
         return switch (standing) {
             case ACTIVE -> "activate_node";
             case DRAINING -> "drain_node";
-            case LOST -> "declare_node_lost";
+            case LOST, LOST_WHILE_DRAINING -> "declare_node_lost";
             case RESERVE -> "reserve_node";
         };
     }

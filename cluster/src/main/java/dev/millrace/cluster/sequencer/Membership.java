@@ -27,8 +27,8 @@ final class Membership {
     void admit(Decision.Admit admit) {
         Member previous = view.member(admit.address());
         if (previous != null && previous.startId() == admit.startId()) {
-            if (previous.standing() == Member.Standing.LOST) {
-                change(previous.with(Member.Standing.ACTIVE, true));
+            if (previous.isLost()) {
+                change(previous.with(standingOf(admit, previous), true));
             }
             return;
         }
@@ -61,7 +61,7 @@ final class Membership {
         if (set.standing() != Member.Standing.ACTIVE && view.topology().active().equals(List.of(member))) {
             return new Outcome.Refused(ErrorCode.BAD_REQUEST, set.address() + " is the only active node");
         }
-        change(member.with(set.standing(), member.up() && set.standing() != Member.Standing.LOST));
+        change(set.standing() == Member.Standing.LOST ? asLost(member) : member.with(set.standing(), member.up()));
         if (set.standing() == Member.Standing.LOST && view.follows(Edition.THIRD)) {
             changes.accept(new Change.DeclaredLost(member.id(), view.tickIndex()));
         }
@@ -70,13 +70,13 @@ final class Membership {
 
     void notePresence(Decision.Presence presence) {
         Member member = view.member(presence.memberId());
-        if (member.standing() != Member.Standing.LOST) {
+        if (!member.isLost()) {
             change(member.with(member.standing(), presence.up()));
         }
     }
 
     void giveUpOn(int memberId) {
-        change(view.member(memberId).with(Member.Standing.LOST, false));
+        change(asLost(view.member(memberId)));
     }
 
     void callUp(int memberId) {
@@ -90,7 +90,18 @@ final class Membership {
         if (previous == null || previous.isReserve()) {
             return admit.reservist() ? Member.Standing.RESERVE : Member.Standing.ACTIVE;
         }
-        return previous.standing() == Member.Standing.LOST ? Member.Standing.ACTIVE : previous.standing();
+        return switch (previous.standing()) {
+            case DRAINING, LOST_WHILE_DRAINING -> Member.Standing.DRAINING;
+            case ACTIVE, LOST, RESERVE -> Member.Standing.ACTIVE;
+        };
+    }
+
+    /** An operator who has retired a node may wipe it at any time, so it must get no copies or vote just because it has booted. */
+    private Member asLost(Member member) {
+        boolean staysRetired = view.follows(Edition.EIGHTH)
+                && (member.standing() == Member.Standing.DRAINING
+                        || member.standing() == Member.Standing.LOST_WHILE_DRAINING);
+        return member.with(staysRetired ? Member.Standing.LOST_WHILE_DRAINING : Member.Standing.LOST, false);
     }
 
     private void change(Member member) {

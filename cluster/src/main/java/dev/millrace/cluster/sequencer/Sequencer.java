@@ -144,7 +144,7 @@ public final class Sequencer implements Root {
 
     /** Of use on the leader only. */
     public Optional<String> clockProblem() {
-        return Optional.ofNullable(timekeeper.problem());
+        return agreedClock.problem().or(() -> Optional.ofNullable(timekeeper.problem()));
     }
 
     /** Says which sources hold streams back. Of use on a voter only. */

@@ -100,7 +100,7 @@ public final class EventLog implements Ticks.Listener {
         if (member.isActive() && !member.up()) {
             LOG.warn("Node {} is down", member.address());
         } else {
-            String state = member.isActive() ? "up" : member.standing().name().toLowerCase(Locale.ROOT);
+            String state = member.isActive() ? "up" : member.standing().name().toLowerCase(Locale.ROOT).replace('_', ' ');
             LOG.info("Node {} is {}", member.address(), state);
         }
     }

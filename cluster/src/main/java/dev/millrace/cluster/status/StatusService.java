@@ -190,7 +190,7 @@ public final class StatusService {
 
     private String stateOf(Member member, boolean forksAreWhole) {
         return switch (member.standing()) {
-            case LOST -> "lost";
+            case LOST, LOST_WHILE_DRAINING -> "lost";
             case RESERVE -> "down";
             case DRAINING -> forksAreWhole && isDrained(member) ? "drained" : "draining";
             case ACTIVE -> !member.up() ? "down" : healthOf(member).ready() ? "up" : "starting";

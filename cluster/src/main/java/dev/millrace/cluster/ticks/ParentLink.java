@@ -254,7 +254,7 @@ final class ParentLink {
             rewoundAtMs = nowMs;
         }
         Member self = ticks.self();
-        NodeReport report = reporter.report(ticks.startId(), self == null || self.standing() == Member.Standing.LOST);
+        NodeReport report = reporter.report(ticks.startId(), self == null || self.isLost());
         messenger.send(parent, new FollowTicks(Head.of(view), rewind, eager, report));
     }
 

@@ -25,11 +25,17 @@ public record Member(
         /** Others take over its copies. It becomes active again if it returns. */
         LOST,
         /** A reserve of release 0.1.0, which holds nothing. It becomes active when it next starts. */
-        RESERVE
+        RESERVE,
+        /** Lost after it was told to drain, from level 8. It goes on draining if it returns. */
+        LOST_WHILE_DRAINING
     }
 
     public boolean isActive() {
         return standing == Standing.ACTIVE;
+    }
+
+    public boolean isLost() {
+        return standing == Standing.LOST || standing == Standing.LOST_WHILE_DRAINING;
     }
 
     public boolean isReserve() {

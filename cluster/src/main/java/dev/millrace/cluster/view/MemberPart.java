@@ -51,7 +51,7 @@ final class MemberPart implements ViewPart {
             standingsSinceTick = view.tickIndex() + 1;
         }
         byAddress.put(member.address(), member);
-        if (member.standing() != Member.Standing.LOST) {
+        if (!member.isLost()) {
             declarations.remove(member.id());
         }
     }

@@ -1,5 +1,11 @@
 package dev.millrace.simulator.measured;
 
+import java.nio.charset.StandardCharsets;
+import dev.millrace.records.text.RecordFormat;
+import dev.millrace.records.wire.Bytes;
+import dev.millrace.records.Ack;
+import dev.millrace.simulator.fleet.Host;
+import dev.millrace.cluster.view.Member;
 import static dev.millrace.simulator.measured.ReportedTimeFaultsTest.ON_CLOCK;
 import static dev.millrace.simulator.measured.ReportedTimeFaultsTest.ON_DATA;
 import static dev.millrace.simulator.measured.ReportedTimeFaultsTest.countPer;
@@ -10,6 +16,7 @@ import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.simulator.fleet.Shape;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -87,6 +94,34 @@ final class SuspendTest {
         assertThat(desk.view(0).spells(0).markedBefore()).isBetween(desk.now() - 10_000, desk.now() - 5_000);
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, 600000, true", "1, 600000, true", "1, 7200000, false"})
+    void aSlowClockOfTheOnlyTwoVotersThatReturnIsDoubtedLikewise(int slow, long slowMs, boolean isOverruled) {
+        long shutdownMs = 2 * slowMs;
+        begin(3, ON_CLOCK, 0);
+        List<Host> hosts = desk.fleet.hosts();
+        hosts.get(2).hold();
+        for (Host host : hosts) {
+            host.machine().kill();
+            host.stepClock(shutdownMs - (host.equals(hosts.get(slow)) ? slowMs : 0), false);
+        }
+        desk.world.runFor(5_000);
+        desk.await(Objects.requireNonNull(hosts.get(0).node()).setStanding(hosts.get(2).address(), Member.Standing.LOST));
+        desk.world.runFor(40_000);
+        assertThat(desk.status().problems()).as("the tie is told").anyMatch(told -> told.contains("clocks disagree"));
+
+        long sentFrom = desk.now() + shutdownMs;
+        send(shutdownMs, 10_000);
+
+        if (isOverruled) {
+            assertThat(lateStamps).allMatch(stamp -> stamp < sentFrom + 3_000);
+            assertThat(desk.status().problems()).noneMatch(told -> told.contains("clocks"));
+        } else {
+            assertThat(desk.view(0).spells(0).markedBefore())
+                    .isGreaterThan(desk.view(0).time());
+        }
+    }
+
     private void begin(int nodes, String stream, long stepMs) {
         desk = new Desk(Shape.ofNodes(nodes), stream + countPer("1 s"));
         send(0, 5_000);
@@ -96,10 +131,19 @@ final class SuspendTest {
     private void send(long aheadMs, long forMs) {
         for (long end = desk.now() + forMs; desk.now() < end; desk.world.runFor(200)) {
             long stamp = desk.now() + aheadMs;
-            if (desk.send(stamp).late() > 0) {
+            if (sendRow(stamp).late() > 0) {
                 lateStamps.add(stamp);
             }
         }
+    }
+
+    private Ack sendRow(long stamp) {
+        if (desk.fleet.hosts().stream().allMatch(host -> host.node() != null)) {
+            return desk.send(stamp);
+        }
+        Bytes row = Bytes.of(("{\"ts\": " + stamp + "}").getBytes(StandardCharsets.UTF_8));
+        return desk.await(Objects.requireNonNull(desk.fleet.hosts().get(0).node())
+                .ingest("s", RecordFormat.NDJSON, row, null));
     }
 
     private void assertLateRowsAreMarked() {
