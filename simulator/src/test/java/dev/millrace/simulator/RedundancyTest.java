@@ -1,19 +1,19 @@
 package dev.millrace.simulator;
 
-import dev.millrace.simulator.fleet.Operator;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.millrace.cluster.view.Member;
+import dev.millrace.simulator.fleet.Operator;
 import dev.millrace.simulator.fleet.Shape;
 import dev.millrace.testkit.KnownBug;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RedundancyTest {
     private static final String SELECT = "SELECT id FROM s";
@@ -76,9 +76,11 @@ class RedundancyTest {
         List<String> states = new ArrayList<>();
         for (int look = 0; look < 800; look++) {
             var unused = scene.ingest((drained + 1) % nodes, 1, 1);
-            states.add(scene.await(scene.node(0).status().handle((status, noLeader) -> status == null
-                    ? "draining"
-                    : Operator.stateOf(scene.fleet.hosts().get(drained), status))));
+            states.add(scene.await(scene.node(0)
+                    .status()
+                    .handle((status, noLeader) -> status == null
+                            ? "draining"
+                            : Operator.stateOf(scene.fleet.hosts().get(drained), status))));
             scene.world.runFor(20);
         }
         assertThat(states.stream().dropWhile("draining"::equals).distinct()).containsExactly("drained");
@@ -146,7 +148,8 @@ class RedundancyTest {
     }
 
     private static String stateOf(Scene scene, int node) {
-        return Operator.stateOf(scene.fleet.hosts().get(node), scene.await(scene.node(0).status()));
+        return Operator.stateOf(
+                scene.fleet.hosts().get(node), scene.await(scene.node(0).status()));
     }
 
     private static List<String> problems(Scene scene) {

@@ -141,8 +141,10 @@ final class AgreedClock {
     Optional<String> problem() {
         return tiedByMs == 0
                 ? Optional.empty()
-                : Optional.of("The voters' clocks disagree by " + tiedByMs / 1000 + " s, and too few voters run to tell which is"
-                        + " right. Records are stamped by the earlier. Set the clocks, and restart the node whose clock was wrong.");
+                : Optional.of(
+                        "The voters' clocks disagree by " + tiedByMs / 1000
+                                + " s, and too few voters run to tell which is"
+                                + " right. Records are stamped by the earlier. Set the clocks, and restart the node whose clock was wrong.");
     }
 
     /** What the voters' clocks show, with the steps that {@link #nowMs} ignores. The later side of a tie is doubted just as a step is. */

@@ -100,7 +100,9 @@ public final class EventLog implements Ticks.Listener {
         if (member.isActive() && !member.up()) {
             LOG.warn("Node {} is down", member.address());
         } else {
-            String state = member.isActive() ? "up" : member.standing().name().toLowerCase(Locale.ROOT).replace('_', ' ');
+            String state = member.isActive()
+                    ? "up"
+                    : member.standing().name().toLowerCase(Locale.ROOT).replace('_', ' ');
             LOG.info("Node {} is {}", member.address(), state);
         }
     }

@@ -1,11 +1,5 @@
 package dev.millrace.simulator.measured;
 
-import java.nio.charset.StandardCharsets;
-import dev.millrace.records.text.RecordFormat;
-import dev.millrace.records.wire.Bytes;
-import dev.millrace.records.Ack;
-import dev.millrace.simulator.fleet.Host;
-import dev.millrace.cluster.view.Member;
 import static dev.millrace.simulator.measured.ReportedTimeFaultsTest.ON_CLOCK;
 import static dev.millrace.simulator.measured.ReportedTimeFaultsTest.ON_DATA;
 import static dev.millrace.simulator.measured.ReportedTimeFaultsTest.countPer;
@@ -13,7 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.cluster.view.Member;
+import dev.millrace.records.Ack;
+import dev.millrace.records.text.RecordFormat;
+import dev.millrace.records.wire.Bytes;
+import dev.millrace.simulator.fleet.Host;
 import dev.millrace.simulator.fleet.Shape;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -106,7 +106,8 @@ final class SuspendTest {
             host.stepClock(shutdownMs - (host.equals(hosts.get(slow)) ? slowMs : 0), false);
         }
         desk.world.runFor(5_000);
-        desk.await(Objects.requireNonNull(hosts.get(0).node()).setStanding(hosts.get(2).address(), Member.Standing.LOST));
+        desk.await(Objects.requireNonNull(hosts.get(0).node())
+                .setStanding(hosts.get(2).address(), Member.Standing.LOST));
         desk.world.runFor(40_000);
         assertThat(desk.status().problems()).as("the tie is told").anyMatch(told -> told.contains("clocks disagree"));
 
@@ -142,8 +143,8 @@ final class SuspendTest {
             return desk.send(stamp);
         }
         Bytes row = Bytes.of(("{\"ts\": " + stamp + "}").getBytes(StandardCharsets.UTF_8));
-        return desk.await(Objects.requireNonNull(desk.fleet.hosts().get(0).node())
-                .ingest("s", RecordFormat.NDJSON, row, null));
+        return desk.await(
+                Objects.requireNonNull(desk.fleet.hosts().get(0).node()).ingest("s", RecordFormat.NDJSON, row, null));
     }
 
     private void assertLateRowsAreMarked() {
