@@ -17,7 +17,7 @@
 
 The address can now give any `range`, and keeps the search of alarms. Spaces in a value, and an empty text, are shown.
 
-**Not fixed.** Such a key can stay listed until its window ends. Reading again as soon as the order was answered did not help, probably since the order's epoch had yet to close.
+Such a key also stayed listed until its window ended, which is [N32](n32-a-read-misses-an-order.md).
 
 **Tests.** Five cases of `choices.test.js` and `searches.test.js`, and one of `tokens.test.js` that also tries orders under each role on a secure node. They run in a real browser.
 

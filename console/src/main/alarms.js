@@ -97,6 +97,9 @@ export class Alarms {
       this.raised = this.#newReading();
     } else if (!this.#feed) {
       this.#feed = new Feed(this.#cluster, this);
+    } else if (this.raised !== this.#opening) {
+      // Orders may come faster than readings end.
+      return;
     } else if (version !== this.#version || this.#lacksRows() || this.#lacksShelves()) {
       this.#cursors = null;
       this.#feed.reconnect();

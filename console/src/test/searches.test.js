@@ -56,6 +56,70 @@ test("a key that is cleared by hand on windows is taken off the count once", asy
   assert.match(await page.textContent("#alarm-counts"), /dry 2/);
 });
 
+/** Raises keys 1 to 3 in a window that has just ended. The next ends in a day. */
+async function raiseForADay(name) {
+  const day = 86_400;
+  const raisedNow = async () => (await (await fetch(`${cluster.nodes[0].url}/v1/alarms?query=${name}`)).json()).raised;
+  for (let seconds = 2; ; seconds *= 2) {
+    const edge = Math.ceil(Date.now() / 1000) + 2 * seconds;
+    const [slide, size, offset] = [day, seconds, edge % day].map((length) => `INTERVAL '${length}' SECOND`);
+    await cluster.sql(`DROP ALARM IF EXISTS ${name}; CREATE STREAM IF NOT EXISTS ${name}_in (id INT);
+      CREATE ALARM ${name} ON HOP(${name}_in, accepted_at, ${slide}, ${size}, ${offset}) PER id RAISE WHEN MAX(id) > 0`);
+    while (Date.now() < 1000 * (edge + 2 * seconds)) {
+      await cluster.ingest(`${name}_in`, { id: 1 }, { id: 2 }, { id: 3 });
+      if ((await raisedNow())?.length > 0) {
+        return;
+      }
+      await setTimeout(100);
+    }
+  }
+}
+
+test("orders to an alarm on windows show though no window ends", async (context) => {
+  await raiseForADay("daily");
+  context.after(() => cluster.sql("DROP ALARM daily"));
+  // The page hears of each order as soon as it can, which is early in the same second.
+  let order = null;
+  const page = await visit(context, "alarms", (opened) =>
+    opened.route("**/v1/overview*", async (route) => {
+      const due = order;
+      order = null;
+      if (due) {
+        await setTimeout(1020 - (Date.now() % 1000));
+        await cluster.sql(due);
+      }
+      await route.continue();
+    }),
+  );
+  await lists(page, "#all-alarms td:nth-child(2) .exact", [1, 2, 3]);
+  order = "CLEAR ALARM daily WHERE id = 1";
+  await lists(page, "#all-alarms td:nth-child(2) .exact", [2, 3]);
+  await sees(page, "#alarm-counts", "daily 2");
+  order = "ACKNOWLEDGE ALARM daily WHERE id = 2";
+  await sees(page, "#all-alarms .tag", "acknowledged");
+  order = "SHELVE ALARM daily WHERE id = 3 FOR 1 HOUR";
+  await sees(page, "#all-alarms .tag", "shelved until");
+});
+
+test("orders that keep coming do not keep a slow reading from its end", async (context) => {
+  await cluster.sql("CREATE STREAM pumps (id INT); CREATE ALARM stalled ON pumps PER id RAISE WHEN id > 0");
+  await cluster.ingest("pumps", { id: 1 }, { id: 2 });
+  const page = await visit(context, "alarms");
+  await lists(page, "#all-alarms td:nth-child(2) .exact", [1, 2]);
+  await page.route("**/v1/subscribe", (route) => setTimeout(3000).then(() => route.continue()));
+  await cluster.sql("ACKNOWLEDGE ALARM stalled WHERE id = 1");
+  let isShown = false;
+  const shown = sees(page, "#all-alarms .tag", "acknowledged").finally(() => (isShown = true));
+  const shelve = async () => {
+    while (!isShown) {
+      await cluster.sql("SHELVE ALARM stalled WHERE id = 2 FOR 1 HOUR");
+      await setTimeout(200);
+    }
+    await cluster.sql("DROP ALARM stalled");
+  };
+  await Promise.all([shown, shelve()]);
+});
+
 test("a column's value is found though it has spaces or quotes around it", async (context) => {
   await cluster.sql("CREATE STREAM yards (site VARCHAR); CREATE ALARM gate ON yards PER site RAISE WHEN site <> ''");
   await cluster.ingest("yards", { site: "North" }, { site: "North Yard" }, { site: "North Yard 2" });

@@ -146,7 +146,11 @@ final class Parts {
         timedProducers = log.holdUps().producers();
         slowness = new SlownessMeter(environment, messenger, ticks, log.history()::syncMs);
         sql = new SqlRequests(
-                environment, ticks, log.history(), new DefinitionTexts(messenger, ticks, sequencer), alarms::lookUp);
+                environment,
+                ticks,
+                log.history(),
+                new DefinitionTexts(messenger, ticks, sequencer),
+                alarms::readForCluster);
         administration = new Administration(environment.loop(), messenger, ticks, log.history(), sequencer);
         delays = new DelayMeter(environment.clock());
         eventLog = new EventLog(ticks);

@@ -59,7 +59,7 @@ public final class RaisedAlarms {
         read(List.of(name), lookup, reply::complete, reply::completeExceptionally);
     }
 
-    /** For a sink or a reader of an alarm, which has only a few under way. No crowd of users keeps it out. With no lookup, it gives all that is raised. */
+    /** For a sink or a request with orders, which has only a few under way. No crowd of users keeps it out. With no lookup, it gives all that is raised. */
     public void readForCluster(String name, @Nullable Lookup lookup, CompletableFuture<List<ResultLine>> reply) {
         begin(List.of(name), lookup, false, reply::complete, reply::completeExceptionally);
     }

@@ -98,7 +98,7 @@ final class RaisedRead {
             }
         }
         shardsLeft += byShard.size();
-        byShard.forEach((shard, members) -> new ShardRead(shard, members, waitedMs).ask());
+        byShard.forEach((shard, members) -> new ShardRead(shard, members, waitedMs).start());
         finishIfDone();
     }
 
@@ -143,16 +143,27 @@ final class RaisedRead {
             this.waitedMs = waitedMs;
             this.members = members;
             long[] ids = members.stream().mapToLong(QueryInfo::id).distinct().toArray();
-            long notBefore = members.stream()
+            dueAt = members.stream()
                     .mapToLong(alarm -> alarm.lastClosing(askedAt))
                     .max()
                     .orElseThrow();
-            dueAt = notBefore;
+            // A shard acts on an order only as its epoch closes. Sinks know that, and must not wait.
+            long notBefore = isForUser && lookup == null
+                    ? members.stream().mapToLong(view::ordersKnownFrom).reduce(dueAt, Math::max)
+                    : dueAt;
             request = new AskRaised(shard, ids, notBefore, lookup);
             turn = Math.max(0, ReplicaRead.replicasOf(shard, view).indexOf(messenger.address()));
         }
 
-        void ask() {
+        void start() {
+            if (request.notBefore() > view.time()) {
+                loop.schedule(request.notBefore() - view.time(), this::ask);
+            } else {
+                ask();
+            }
+        }
+
+        private void ask() {
             List<String> replicas = ReplicaRead.replicasOf(request.shard(), view);
             boolean isBackfilling = view.backfills().of(request.shard()) != null;
             if (isBackfilling && isOfAll && waitedMs >= FIRST_TIMEOUT_MS) {

@@ -398,6 +398,11 @@ public final class ClusterView {
         return definitions.alarmHandledAt;
     }
 
+    /** How far the alarm's shard must come to have acted on the orders of the open epoch, or some past time. No snapshot has this either. */
+    public long ordersKnownFrom(QueryInfo alarm) {
+        return definitions.ordersKnownFrom.get(alarm.id());
+    }
+
     public void apply(Tick tick) {
         Invariants.check(tick.index() == tickIndex + 1 && tick.time() > time, "ticks come in order");
         for (TickBatch batch : tick.batches()) {

@@ -1,6 +1,7 @@
 package dev.millrace.cluster.view;
 
 import dev.millrace.engine.time.Edition;
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -17,6 +18,8 @@ final class DefinitionPart implements ViewPart {
     DerivedStreams derived = new DerivedStreams();
     TwinRetentions twinRetentions;
     long alarmHandledAt;
+    /** By the id of each alarm that has just had an order. */
+    final Long2LongLinkedOpenHashMap ordersKnownFrom = new Long2LongLinkedOpenHashMap();
 
     DefinitionPart(ClusterView view) {
         this.view = view;
@@ -65,7 +68,18 @@ final class DefinitionPart implements ViewPart {
                 backdated -> catalog.put(known(backdated.heirId()).givingAfter(backdated.place(), backdated.end())));
         changes.on(Change.ReaderEnded.class, ended -> catalog.put(ended));
         changes.on(Change.RuleReplaced.class, rule -> catalog.put(rule));
-        changes.on(Change.AlarmHandled.class, handled -> alarmHandledAt = handled.time());
+        changes.on(Change.AlarmHandled.class, this::noteOrder);
+    }
+
+    private void noteOrder(Change.AlarmHandled handled) {
+        alarmHandledAt = handled.time();
+        while (!ordersKnownFrom.isEmpty() && ordersKnownFrom.get(ordersKnownFrom.firstLongKey()) <= handled.time()) {
+            ordersKnownFrom.removeFirstLong();
+        }
+        QueryInfo alarm = catalog.query(handled.queryId());
+        if (alarm != null) {
+            ordersKnownFrom.putAndMoveToLast(alarm.id(), alarm.nextClosing(handled.time()));
+        }
     }
 
     private void declareExpiry(Cases<Change> changes) {
@@ -143,6 +157,7 @@ final class DefinitionPart implements ViewPart {
 
     @Override
     public void clear() {
+        ordersKnownFrom.clear();
         catalog = new Catalog();
         tokens = new Tokens();
         purges = new Purges();

@@ -167,6 +167,13 @@ public record QueryInfo(
                 : registration.lane().epochStart(time);
     }
 
+    /** The first such place after this time. */
+    long nextClosing(long time) {
+        return clock() instanceof WindowClock.OfData
+                ? time + 1
+                : registration.lane().epochEnd(time);
+    }
+
     /** A window that starts before this is partial. */
     public long completeFrom() {
         return measured == null ? Math.min(startsAt, registration.completeFrom()) : registration.completeFrom();

@@ -78,6 +78,25 @@ final class ChangedAlarmsTest {
         assertThat(keysTold(desk, "raised")).isEqualTo(odd);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"'10' SECOND", "'10.25' SECOND", "'10.2' SECOND"})
+    void aReadHasEveryOrderThatWasAcknowledgedBeforeIt(String size) {
+        Desk desk = new Desk("CREATE STREAM s (kw INT); CREATE ALARM a ON TUMBLE(s, accepted_at, INTERVAL " + size
+                + ") PER kw RAISE WHEN MAX(kw) > 0");
+        desk.world.runFor(11_000);
+        for (int key = 1; key <= ROUNDS; key++) {
+            desk.send(null, "{\"kw\":" + key + "}");
+        }
+        desk.world.runFor(11_000);
+        for (int key = 1; key <= ROUNDS; key++) {
+            desk.sql("CLEAR ALARM a WHERE kw = " + key);
+
+            ResultLine.Raised read = (key % 2 == 0 ? desk.raised("a") : desk.raised()).get(0);
+            assertThat(read.keys().rowCount()).as("raised keys").isEqualTo(ROUNDS - key);
+            assertThat(read.keys().gap()).isFalse();
+        }
+    }
+
     @Test
     void aKeyThatIsClearedByHandIsNoLongerRaisedThoughNoWindowEnds() {
         Desk desk = new Desk(REPLAY + "CREATE " + ON_WINDOWS + 0);

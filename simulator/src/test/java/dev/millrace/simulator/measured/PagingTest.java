@@ -355,6 +355,13 @@ class PagingTest {
         assertThat(desk.status().problems()).anyMatch(problem -> problem.startsWith("Sink page is behind"));
     }
 
+    @Test
+    void anOrderThatMetNoKeySaysSoBesideBusyReaders() {
+        desk.sql(ON_RECORDS);
+        begin("readers");
+        assertThat(desk.sql("SHELVE ALARM off FOR 1 HOUR").get(0).notice()).contains("no raised key met it");
+    }
+
     private void begin(String fault) {
         switch (fault) {
             case "refusals" -> refuse(post -> post % 2 == 1);
