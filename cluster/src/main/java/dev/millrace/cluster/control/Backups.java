@@ -24,15 +24,21 @@ public final class Backups {
         this.clock = clock;
     }
 
-    /** Each run of the command has a new id, so it takes the place of those of its kind that were last heard before it began, once they count as silent. */
+    /** Each run of the command has a new id. So it takes the place of others of its kind that were last heard before it began, once they count as silent. */
     void hear(long backupId, BackupProgress progress) {
         Heard before = byBackup.remove(backupId);
-        long firstAtMs = before == null ? clock.steadyMs() : before.firstAtMs();
-        byBackup.values()
-                .removeIf(other -> other.progress().follows() == progress.follows()
+        long beganAtMs = before == null ? clock.steadyMs() : before.firstAtMs();
+        List<Heard> earlier = byBackup.values().stream()
+                .filter(other -> other.progress().follows() == progress.follows()
                         && other.progress().asOf() <= progress.asOf()
-                        && other.atMs() <= firstAtMs
-                        && silenceMs(other) > SILENT_AFTER_MS);
+                        && other.atMs() <= beganAtMs)
+                .toList();
+        long firstAtMs = beganAtMs;
+        if (progress.follows()) {
+            firstAtMs = succeed(earlier, beganAtMs);
+        } else {
+            earlier.stream().filter(this::isSilent).forEach(byBackup.values()::remove);
+        }
         byBackup.put(backupId, new Heard(progress, firstAtMs, clock.steadyMs()));
         if (byBackup.size() > MOST) {
             byBackup.values()
@@ -40,6 +46,23 @@ public final class Backups {
                             byBackup.values(),
                             Comparator.comparing(each -> each.progress().follows())));
         }
+    }
+
+    /** Runs that overlapped were different standbys. So one stands for the last to end, then for the last to end before that began, and so on. Gives when the first of them began. */
+    private long succeed(List<Heard> earlier, long beganAtMs) {
+        long firstAtMs = beganAtMs;
+        for (int place = earlier.size() - 1; place >= 0 && isSilent(earlier.get(place)); place--) {
+            Heard run = earlier.get(place);
+            if (run.atMs() <= firstAtMs) {
+                byBackup.values().remove(run);
+                firstAtMs = run.firstAtMs();
+            }
+        }
+        return firstAtMs;
+    }
+
+    private boolean isSilent(Heard backup) {
+        return silenceMs(backup) > SILENT_AFTER_MS;
     }
 
     public List<Heard> all() {

@@ -16,8 +16,11 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FullArchiveDiskTest {
     private final World world = new World(1);
@@ -31,14 +34,26 @@ class FullArchiveDiskTest {
         source.ask(node -> node.sql("CREATE STREAM burst (n BIGINT)", null));
         long firstEnd = source.backUp(folder).endTime();
         capacityBytes = files.bytes() + 100_000;
-        String rows =
-                world.random().longs(30_000).mapToObj(Long::toString).collect(Collectors.joining("\n", "n\n", "\n"));
-        source.ask(
-                node -> node.ingest("burst", RecordFormat.CSV, Bytes.of(rows.getBytes(StandardCharsets.UTF_8)), null));
+        send("burst", 30_000);
         assertThatThrownBy(() -> source.backUp(folder)).hasMessageContaining("No space");
 
         source.ask(node -> node.sql("DROP STREAM burst", null));
         world.runFor(30_000);
+        assertThat(source.backUp(folder).endTime()).isGreaterThan(firstEnd);
+    }
+
+    @KnownBug(value = "N30", shows = "No space")
+    @Test
+    void norDoesTheLastBackupIfTheNextWouldFitInItsPlace() {
+        source.ask(node -> node.sql("CREATE STREAM big (n BIGINT); CREATE STREAM small (n BIGINT)", null));
+        send("big", 30_000);
+        long firstEnd = source.backUp(folder).endTime();
+        capacityBytes = files.bytes() + 1000;
+        send("small", 3000);
+        source.ask(node -> node.sql("DROP STREAM big", null));
+        world.runFor(30_000);
+        assertThat(source.backUp(new MemoryStore()).archiveBytes()).isLessThan(capacityBytes / 2);
+
         assertThat(source.backUp(folder).endTime()).isGreaterThan(firstEnd);
     }
 
@@ -53,15 +68,28 @@ class FullArchiveDiskTest {
         assertThat(source.status().problems()).anyMatch(problem -> problem.startsWith("A standby's archive is"));
     }
 
-    @KnownBug(value = "N22", shows = "standbys that are behind")
-    @Test
-    void norDoesTheRestartOfAnotherArchivesStandby() {
+    @ParameterizedTest
+    @ValueSource(ints = {4, 20})
+    void norDoesTheRestartOfAnotherArchivesStandby(int secondsBetween) {
         MemoryStore other = new MemoryStore();
-        follow(folder);
-        follow(other);
-        world.runFor(16_000);
-        follow(other);
+        Archiver sound = source.archiverTo(other);
+        keepUp(3, source.archiverTo(folder), sound);
+        long diedBy = source.status().time();
+        keepUp(secondsBetween, sound);
+        keepUp(secondsBetween, source.archiverTo(other));
+        keepUp(20, source.archiverTo(other));
         assertThat(source.status().problems()).as("standbys that are behind").hasSize(1);
+        assertThat(source.status().backups())
+                .hasSize(2)
+                .anySatisfy(dead -> assertThat(dead.asOf()).isLessThanOrEqualTo(diedBy));
+    }
+
+    @Test
+    void standbysThatAllBeginAgainElsewhereLeaveNoProblem() {
+        source.backUp(new MemoryStore());
+        keepUp(20, source.archiverTo(folder), source.archiverTo(new MemoryStore()));
+        keepUp(20, source.archiverTo(new MemoryStore()), source.archiverTo(new MemoryStore()));
+        assertThat(source.status().problems()).isEmpty();
     }
 
     @Test
@@ -76,11 +104,21 @@ class FullArchiveDiskTest {
     }
 
     private void follow(ArchiveStore store) {
-        Archiver standby = source.archiverTo(store);
-        for (int round = 0; round < 3; round++) {
-            standby.backUp();
-            standby.awaitNextRound();
+        keepUp(3, source.archiverTo(store));
+    }
+
+    private static void keepUp(int rounds, Archiver... standbys) {
+        for (int round = 0; round < rounds; round++) {
+            Stream.of(standbys).forEach(Archiver::backUp);
+            Stream.of(standbys).forEach(Archiver::awaitNextRound);
         }
+    }
+
+    private void send(String stream, int count) {
+        String rows =
+                world.random().longs(count).mapToObj(Long::toString).collect(Collectors.joining("\n", "n\n", "\n"));
+        source.ask(
+                node -> node.ingest(stream, RecordFormat.CSV, Bytes.of(rows.getBytes(StandardCharsets.UTF_8)), null));
     }
 
     private final class Folder implements ArchiveStore {
