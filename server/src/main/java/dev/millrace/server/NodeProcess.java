@@ -29,6 +29,8 @@ public final class NodeProcess {
     private static final int EXIT_DISK_FAILED = 74;
     private static final long LAST_REPLIES_MS = 500;
     private static final long STOP_WITHIN_MS = 1000;
+    /** The pages of all its other sinks wait meanwhile. */
+    private static final long LAST_POSTS_MS = 2000;
 
     /** Made in advance, for a heap that has no room to format a line. */
     private static final byte[] OUT_OF_HEAP_LINE =
@@ -94,6 +96,9 @@ public final class NodeProcess {
         running.sendClientsAway(LAST_REPLIES_MS);
         node.prepareToStop()
                 .completeOnTimeout(null, STOP_WITHIN_MS, TimeUnit.MILLISECONDS)
+                .join();
+        running.finishPosts()
+                .completeOnTimeout(null, LAST_POSTS_MS, TimeUnit.MILLISECONDS)
                 .join();
     }
 

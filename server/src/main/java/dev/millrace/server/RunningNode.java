@@ -60,6 +60,7 @@ public final class RunningNode implements AutoCloseable {
     private final List<EventLoopGroup> loops = new ArrayList<>();
     private final CompletableFuture<Node> node = new CompletableFuture<>();
 
+    private final HttpReceivers receivers = new HttpReceivers();
     private final RecordWatch records = new RecordWatch();
 
     /** Returns once the node listens. It is not ready before it is warm. Fails with {@link StartFailure}. */
@@ -103,7 +104,7 @@ public final class RunningNode implements AutoCloseable {
                         2 * memory.indivisiblePieceBytes()),
                 diskPool);
         loop.execute(() -> {
-            Node made = new Node(environment, config.toOptions(means.shardBudget()), new HttpReceivers());
+            Node made = new Node(environment, config.toOptions(means.shardBudget()), receivers);
             made.beReadyOnlyWhen(warm::isDone);
             made.ticks().addListener(records);
             http.serve(
@@ -124,6 +125,11 @@ public final class RunningNode implements AutoCloseable {
     /** See {@link HttpServer#sendClientsAway}. */
     void sendClientsAway(long lastRepliesMs) {
         http.sendClientsAway(lastRepliesMs);
+    }
+
+    /** See {@link HttpReceivers#finishPosts}. */
+    CompletableFuture<Void> finishPosts() {
+        return receivers.finishPosts();
     }
 
     /** Whether any node has accepted records in about the last second. */

@@ -11,6 +11,8 @@ import java.net.SocketTimeoutException;
 import java.net.URLEncoder;
 import java.net.UnknownHostException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -36,8 +38,27 @@ public final class HttpReceivers implements Receivers {
     /** A sink has one post and one list under way. */
     private final Executor callers = Executors.newCachedThreadPool(new DefaultThreadFactory("sinks", true));
 
+    private final List<CompletableFuture<?>> posts = new ArrayList<>();
+    private boolean isStopping;
+
+    /** Completes when the posts under way have ended. Any later one is neither sent nor answered, so the process must end next. */
+    public synchronized CompletableFuture<Void> finishPosts() {
+        isStopping = true;
+        return CompletableFuture.allOf(posts.toArray(CompletableFuture<?>[]::new));
+    }
+
     @Override
-    public CompletableFuture<Optional<String>> post(SinkTarget target, String idempotencyKey, Bytes body) {
+    public synchronized CompletableFuture<Optional<String>> post(SinkTarget target, String idempotencyKey, Bytes body) {
+        if (isStopping) {
+            return new CompletableFuture<>();
+        }
+        CompletableFuture<Optional<String>> post = send(target, idempotencyKey, body);
+        posts.removeIf(CompletableFuture::isDone);
+        posts.add(post);
+        return post;
+    }
+
+    private CompletableFuture<Optional<String>> send(SinkTarget target, String idempotencyKey, Bytes body) {
         PauseWatch watch = PauseWatch.start();
         long withinMs = ANSWER_WITHIN_MS + 1000 * (body.length() / SLOWEST_BYTES_A_SECOND);
         BooleanSupplier isStale = () -> watch.hasPaused() || watch.isStopped();

@@ -105,6 +105,23 @@ class HttpReceiversTest {
         }
     }
 
+    @Test
+    void aStoppingNodeFinishesItsPostAndBeginsNoOther() throws Exception {
+        try (ServerSocket receiver = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            HttpReceivers receivers = new HttpReceivers();
+            CompletableFuture<Optional<String>> first = receivers.post(targetAt(receiver), "first", BODY);
+            CompletableFuture<Void> finished = receivers.finishPosts();
+            CompletableFuture<Optional<String>> second = receivers.post(targetAt(receiver), "second", BODY);
+            assertThat(finished).isNotDone();
+
+            answerWith(OK, receiver);
+            finished.join();
+            assertThat(first.join()).isEmpty();
+            assertThat(receivers.finishPosts()).isDone();
+            assertThat(second).isNotDone();
+        }
+    }
+
     /** A call that is given up ends with a reset. */
     private static String sentUntilTheEnd(Socket call) {
         ByteArrayOutputStream sent = new ByteArrayOutputStream();
@@ -124,12 +141,16 @@ class HttpReceiversTest {
 
     private static Optional<String> refusalAfter(String head, ServerSocket receiver) throws Exception {
         CompletableFuture<Optional<String>> refusal = new HttpReceivers().post(targetAt(receiver), "key", BODY);
+        answerWith(head, receiver);
+        return refusal.join();
+    }
+
+    private static void answerWith(String head, ServerSocket receiver) throws Exception {
         try (Socket call = receiver.accept()) {
             for (int next = 0; next != ']'; next = call.getInputStream().read()) {
                 assertThat(next).isNotNegative();
             }
             call.getOutputStream().write((head + "\r\n\r\n").getBytes(StandardCharsets.UTF_8));
         }
-        return refusal.join();
     }
 }
