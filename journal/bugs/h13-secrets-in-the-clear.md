@@ -18,7 +18,7 @@
 A model then found that once the key was lost, later backups kept secrets that nothing could open, and said nothing. Each run now tries its key on the archived state, and copies the state again if that fails.
 
 **Still open: data folders.** A node must start unattended, and all of its state is in its folder, so a key would lie beside what it locks. A secure cluster's nodes share no secret but in that state, and their certificates can be replaced.
-Only its owner can read a folder. `AccessTest.noFileHoldsASinksSecretInTheClear` is marked.
+A key in the user's home, as for archives, would be lost with a container or a move of the folder, and the node could then not read its own log. Only its owner can read a folder. `AccessTest.noFileHoldsASinksSecretInTheClear` is marked.
 
 **Tests.** `RestoredSinksTest.anArchiveHasNoSecret...` searches the archive before each of its changes, also while a long list is applied and after the key has changed. `BackupKeyTest` and `BackupCommandTest` use a real key.
 

@@ -38,6 +38,15 @@ At first the same refresh waited for the answer, and resolved the strays. A mode
 | Read the dropped alarm's raises from its results | They may have expired, been purged or been lost |
 | Only ask, and let the node's own memory go | A receiver that takes only posts would be worse off than before. Behind one, a key that no node remembers still lapses |
 
+On a heap of 512 MB, 99,000 such keys took 69 s to resolve, since a list had room for only 19,000. Their labels are now packed into a quarter of that room (`StraysTest.aHundredBytes...`).
+
+**Still open, and why.** Each of these has a marked test.
+
+| Case | Why no fix is possible | Test |
+|---|---|---|
+| Alertmanager's list cannot be had | Once the alarm's results are gone and the node has restarted, nothing else has the key. Alertmanager resolves only by a whole set of labels | `PagingTest.soItIsBehindAProxy...` |
+| Only the cluster before a restore had fired the key | The new cluster could take the old one's hash for its own. But the old one may still run, and one that is cut off from Alertmanager for a minute looks just like one that is gone. Its true pages would be resolved. So would those of keys whose raise was lost with the log's end, though their outage lasts | `RestoredSinksTest.aKeyThatOnlyTheLostCluster...` |
+
 **Tests.** `PagingTest`: the case `behind`, `aKeyIsResolvedHowever...`, `aStalePost...` and `clearsAreSentAgain...`. Two cases of `SinksTest` now let the cluster settle first, and one expects a resolve from each refresh after its restart.
 `withNoFaultEachKeyIsResolvedOnce` checks that a sink with no fault repeats none. `soIsOneOfADroppedAlarm...` and `soIsOneThatCleared...` failed without the question, and `StraysTest` reads its answer. `PagingOnAClusterTest` compares a real Alertmanager with a model under lasting faults.
 `SinksOnAClusterTest` gives a real Alertmanager refused and stale posts.

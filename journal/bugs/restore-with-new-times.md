@@ -15,7 +15,7 @@ The name changes with each start, so a tool that skips unchanged files cannot sk
 | The time of each write, inside the log | It needs a tolerance, and a false copy on two voters stops the cluster |
 
 **L51: `chmod -R` still looks like a restore.** It leaves each file with its inode, birth and `mtime`, and a new `ctime`. So does `cp -a` over the files that are there. No rule on times can tell the two apart, so both count as copies.
-The same holds for `chown`, `tar --atime-preserve` and a backup by hard links.
+The same holds for `chown`, `tar --atime-preserve` and a backup by hard links. Nor would it help to record the modes and owners. A restore is often followed by `chown -R`, and then leaves just what that leaves alone.
 
 **Not covered.** A folder that 0.3.0 wrote has no such file until its first start. A volume that is rolled back whole shows nothing. [G12](g12-folders-put-back-lose-records.md) has three further ways, which were found later.
 

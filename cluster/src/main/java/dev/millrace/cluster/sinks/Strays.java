@@ -7,6 +7,9 @@ import com.fasterxml.jackson.core.JsonStreamContext;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.async.ByteArrayFeeder;
+import dev.millrace.records.wire.ByteReader;
+import dev.millrace.records.wire.ByteWriter;
+import dev.millrace.records.wire.Bytes;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -23,13 +26,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class Strays {
     private static final int BYTES_PER_LABEL = 160;
+    private static final int BYTES_PER_STRAY = 64;
     private static final int DEPTH_OF_ALERT = 2;
 
     private final Seal seal;
     private final Supplier<LongStream> sealsDue;
     private final long limitBytes;
     private final JsonParser list;
-    private final Long2ObjectLinkedOpenHashMap<Map<String, String>> labelsBySeal = new Long2ObjectLinkedOpenHashMap<>();
+    private final Long2ObjectLinkedOpenHashMap<byte[]> labelsBySeal = new Long2ObjectLinkedOpenHashMap<>();
     private long @Nullable [] due;
     private long foundBytes;
     private boolean isAtEnd;
@@ -96,7 +100,12 @@ final class Strays {
 
     /** The labels of one, which it then forgets. */
     synchronized Map<String, String> next() {
-        return labelsBySeal.removeFirst();
+        ByteReader packed = new ByteReader(Bytes.of(labelsBySeal.removeFirst()));
+        Map<String, String> unpacked = new LinkedHashMap<>();
+        while (packed.remaining() > 0) {
+            unpacked.put(packed.getText(), packed.getText());
+        }
+        return unpacked;
     }
 
     synchronized long heldBytes() {
@@ -125,8 +134,10 @@ final class Strays {
         if (givenSeal.equals(Seal.spell(alert))) {
             due = due != null ? due : sealsDue.get().sorted().toArray();
             if (Arrays.binarySearch(due, alert) < 0) {
-                labelsBySeal.put(alert, labels);
-                foundBytes += labelBytes;
+                ByteWriter packed = new ByteWriter(0);
+                labels.forEach((name, value) -> packed.putText(name).putText(value));
+                labelsBySeal.put(alert, packed.view().toArray());
+                foundBytes += BYTES_PER_STRAY + packed.view().length();
             }
         }
         labels = new LinkedHashMap<>();

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.millrace.fuzz.Fuzzer;
 import java.io.UncheckedIOException;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -37,10 +39,20 @@ class StraysTest {
 
     @Test
     void itKeepsWhatItHasFoundWhenItRunsOutOfRoom() {
-        Strays strays = strays(500);
+        Strays strays = strays(400);
         assertThatThrownBy(() -> strays.read(LIST)).hasMessageContaining("no room");
         assertThat(strays.isFull()).isTrue();
         assertThat(strays.next()).isEqualTo(labels("\u00e9"));
+    }
+
+    @Test
+    void aHundredBytesForEachAreRoomEnough() {
+        String list = IntStream.range(0, 10_000)
+                .mapToObj(key -> alert("" + key, SEAL.on(labels("" + key))))
+                .collect(Collectors.joining(",", "[", "]"));
+        Strays strays = strays(1_000_000);
+        strays.read(list.getBytes(UTF_8));
+        IntStream.range(0, 10_000).forEach(key -> assertThat(strays.next()).isEqualTo(labels("" + key)));
     }
 
     @Test

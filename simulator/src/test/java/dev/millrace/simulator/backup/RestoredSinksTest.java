@@ -3,14 +3,23 @@ package dev.millrace.simulator.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.Node;
+import dev.millrace.cluster.access.NodeApi;
 import dev.millrace.cluster.archive.Archiver;
 import dev.millrace.cluster.archive.Restorer;
+import dev.millrace.cluster.sinks.Receivers;
 import dev.millrace.cluster.view.Sink;
+import dev.millrace.records.text.RecordFormat;
+import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.fleet.Shape;
 import dev.millrace.simulator.world.World;
 import dev.millrace.sql.plan.SinkTarget;
+import dev.millrace.testkit.KnownBug;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -49,6 +58,56 @@ class RestoredSinksTest {
         restored.ask(node -> node.sql("ALTER SINK late RESUME", null));
         world.runFor(1_000);
         assertThat(failedPosts(restored)).isPositive();
+    }
+
+    @KnownBug(value = "N3", shows = "alerts that fire")
+    @Test
+    void aKeyThatOnlyTheLostClusterHadFiredIsResolvedWithinTwoRefreshes() {
+        LastPost manager = new LastPost();
+        MemoryStore store = new MemoryStore();
+        Site source = Site.ofEmptyNodes(world, "old", Shape.ofNodes(1), manager);
+        source.ask(NodeApi::init);
+        source.awaitReady();
+        source.ask(node -> node.sql(
+                "CREATE STREAM s (id INT); CREATE ALARM off ON s PER id RAISE WHEN id > 0; CREATE SINK page FROM off"
+                        + " WITH (connector = 'http', url = 'http://127.0.0.1/api/v2/alerts', format = 'alertmanager')",
+                null));
+        source.backUp(store);
+        source.ask(
+                node -> node.ingest("s", RecordFormat.CSV, Bytes.of("id\n7".getBytes(StandardCharsets.UTF_8)), null));
+        world.runFor(2_000);
+        source.ask(node -> node.sql("DROP SINK page", null));
+        assertThat(manager.endsAt()).isGreaterThan(world.wallMs());
+
+        Site.ofEmptyNodes(world, "new", Shape.ofNodes(1), manager)
+                .restore(store)
+                .ask(node -> node.sql("ALTER SINK page RESUME", null));
+        world.runFor(62_000);
+        assertThat(manager.endsAt()).as("the end of alerts that fire").isLessThan(world.wallMs());
+    }
+
+    /** An Alertmanager that is only ever sent one key, and keeps no notice. */
+    private static final class LastPost implements Receivers {
+        private byte[] alerts = {};
+
+        @Override
+        public CompletableFuture<Optional<String>> post(SinkTarget target, String idempotencyKey, Bytes body) {
+            if (!new String(body.toArray(), StandardCharsets.UTF_8).contains("MillraceNotice")) {
+                alerts = body.toArray();
+            }
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
+
+        @Override
+        public CompletableFuture<?> listAlerts(SinkTarget target, String filter, Consumer<byte[]> reader) {
+            reader.accept(alerts);
+            return CompletableFuture.allOf();
+        }
+
+        long endsAt() {
+            String date = new String(alerts, StandardCharsets.UTF_8).replaceAll(".*\"endsAt\":\"([^\"]+).*", "$1");
+            return Instant.parse(date).toEpochMilli();
+        }
     }
 
     @Test
