@@ -62,6 +62,7 @@ public final class Messenger {
     private final Map<Integer, Route<?, ?>> routes = new HashMap<>();
     private final Map<Long, Call<?>> calls = new HashMap<>();
     private final Map<String, Long> heardAtMs = new HashMap<>();
+    private final Map<String, Long> turnedAwayAtMs = new HashMap<>();
     private final PeerHealth health;
     private long lastCallId;
     private long framesSent;
@@ -97,9 +98,10 @@ public final class Messenger {
         clusterId = id;
     }
 
-    /** A build that lacks this level hears nothing further from this node. */
+    /** A build that lacks this level hears nothing further from this node, and is not heard. */
     public void speakAt(int begun) {
         level = begun;
+        environment.network().requireLevel(begun, this::turnAway);
     }
 
     /** Of what comes from outside this node's cluster, only a greeting is delivered. For the rest, the sender is named. */
@@ -272,6 +274,16 @@ public final class Messenger {
         }
         Object message = Codec.of(route.type()).read(in);
         return () -> dispatch(route, from, message, callId);
+    }
+
+    /** Any frame will do to have the old node log why it cannot join. */
+    private void turnAway(String outdated) {
+        long nowMs = environment.clock().steadyMs();
+        turnedAwayAtMs.values().removeIf(atMs -> nowMs - atMs > RECENT_MS);
+        if (turnedAwayAtMs.putIfAbsent(outdated, nowMs) == null) {
+            LOG.warn("{} is ignored, since its release lacks level {}. Start it with a newer release", outdated, level);
+            send(outdated, new SignOfLife(""));
+        }
     }
 
     private void noteOutdated(String from, long needed) {

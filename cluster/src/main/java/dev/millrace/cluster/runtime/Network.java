@@ -1,5 +1,6 @@
 package dev.millrace.cluster.runtime;
 
+import java.util.function.Consumer;
 import dev.millrace.records.wire.Bytes;
 import java.util.function.BiConsumer;
 
@@ -27,4 +28,7 @@ public interface Network {
 
     /** The same for frames that were sent to another address, whose name leads here or once did. Only this receiver gets them. */
     default void listenForStrays(BiConsumer<String, Bytes> receiver) {}
+
+    /** From now on, frames from a build that lacks this level are dropped, and only their sender is named. */
+    default void requireLevel(int level, Consumer<String> onDropped) {}
 }

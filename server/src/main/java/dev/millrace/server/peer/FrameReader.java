@@ -27,6 +27,7 @@ final class FrameReader {
     private int length;
     private int filled;
     private boolean bulk;
+    private int level;
 
     /** What is still to come of a frame that the heap had no room for. It is lost, as any may be. */
     private int unwantedBytes;
@@ -38,6 +39,11 @@ final class FrameReader {
     /** Known once the greeting has begun. */
     boolean isBulk() {
         return bulk;
+    }
+
+    /** The highest that the sender's build has. */
+    int level() {
+        return level;
     }
 
     /** Whom the sender dialled, if it has said. */
@@ -74,10 +80,10 @@ final class FrameReader {
     private int addressLength() throws ProtocolException {
         bulk = header.getInt(0) == Wire.BULK_MAGIC;
         require(bulk || header.getInt(0) == Wire.MAGIC, "it is not a Millrace node, and this is not the HTTP port");
-        int version = header.getChar(4);
+        level = header.getChar(4);
         require(
-                Build.THIS.speaksWith(version),
-                "it speaks protocol " + version + ", and this node speaks " + Build.THIS.level());
+                Build.THIS.speaksWith(level),
+                "it speaks protocol " + level + ", and this node speaks " + Build.THIS.level());
         int addressLength = header.getChar(6);
         require(addressLength <= Wire.MAX_ADDRESS_BYTES, "its address is too long");
         return addressLength;

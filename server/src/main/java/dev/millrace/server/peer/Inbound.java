@@ -1,5 +1,6 @@
 package dev.millrace.server.peer;
 
+import java.util.function.IntFunction;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.server.runtime.NettyLoop;
@@ -33,7 +34,7 @@ final class Inbound extends ChannelInboundHandlerAdapter {
             NettyLoop loop,
             NettyLoop bulkLoop,
             MemoryAccount.Share memory,
-            BiConsumer<String, Bytes> receiver,
+            IntFunction<BiConsumer<String, Bytes>> receiverByLevel,
             BiConsumer<String, Bytes> strayReceiver,
             BiConsumer<Channel, Throwable> onBadProtocol) {}
 
@@ -105,7 +106,7 @@ final class Inbound extends ChannelInboundHandlerAdapter {
     }
 
     private void deliver(String from, Bytes frame) {
-        BiConsumer<String, Bytes> receiver = isStray() ? host.strayReceiver() : host.receiver();
+        BiConsumer<String, Bytes> receiver = isStray() ? host.strayReceiver() : host.receiverByLevel().apply(reader.level());
         if (host.loop().thread().inEventLoop()) {
             host.loop().runNow(() -> receiver.accept(from, frame));
             return;

@@ -1,5 +1,6 @@
 package dev.millrace.server.peer;
 
+import java.util.function.Consumer;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.runtime.Network;
@@ -43,6 +44,8 @@ public final class PeerNetwork implements Network {
     private final Set<Inbound> inbound = ConcurrentHashMap.newKeySet();
     private BiConsumer<String, Bytes> receiver = (from, frame) -> {};
     private BiConsumer<String, Bytes> strayReceiver = (from, frame) -> {};
+    private int lowestLevel;
+    private Consumer<String> onOutdated = from -> {};
     private volatile boolean warnedLately;
 
     /** Binds the port, so it must not be called on the loop. Bulk frames are copied and checked on {@code bulkLoop}. */
@@ -66,7 +69,7 @@ public final class PeerNetwork implements Network {
                 loop,
                 bulkLoop,
                 frames,
-                (from, frame) -> receiver.accept(from, frame),
+                level -> (from, frame) -> receive(from, level, frame),
                 (from, frame) -> strayReceiver.accept(from, frame),
                 this::warn);
         listener = Sockets.listen(self.peerSocket(), loop.thread(), this::accept);
@@ -82,6 +85,12 @@ public final class PeerNetwork implements Network {
     @Override
     public void listenForStrays(BiConsumer<String, Bytes> newReceiver) {
         strayReceiver = newReceiver;
+    }
+
+    @Override
+    public void requireLevel(int level, Consumer<String> onDropped) {
+        lowestLevel = level;
+        onOutdated = onDropped;
     }
 
     @Override
@@ -106,6 +115,14 @@ public final class PeerNetwork implements Network {
         bulkLoop.execute(bulk::closeIdle);
         inbound.forEach(Inbound::closeIfSilent);
         warnedLately = false;
+    }
+
+    private void receive(String from, int level, Bytes frame) {
+        if (level < lowestLevel) {
+            onOutdated.accept(from);
+        } else {
+            receiver.accept(from, frame);
+        }
     }
 
     private void noteDialled(Address peer, boolean refused) {

@@ -1,5 +1,6 @@
 package dev.millrace.server.peer;
 
+import dev.millrace.cluster.runtime.Build;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -180,6 +181,23 @@ class PeerNetworkTest {
             assertThat(link.getInputStream().read()).isEqualTo(-1);
         }
         assertThat(receiver.arrivals).isEmpty();
+    }
+
+    @Test
+    void aBuildThatLacksTheClustersLevelIsNotHeard() throws Exception {
+        Peer receiver = new Peer(FreePorts.address());
+        BlockingQueue<String> dropped = new LinkedBlockingQueue<>();
+        CompletableFuture.runAsync(() -> receiver.network.requireLevel(Build.THIS.level(), dropped::add), receiver.loop)
+                .join();
+        ByteBuf sent = Wire.greeting(new Address("a", 7400)).setShort(Integer.BYTES, Build.THIS.level() - 1);
+        Wire.writeHeader(frame(1, 10), sent);
+        sent.writeBytes(frame(1, 10).array());
+        try (Socket link = new Socket(InetAddress.getLoopbackAddress(), receiver.address.port() + 1)) {
+            sent.readBytes(link.getOutputStream(), sent.readableBytes());
+            assertThat(dropped.take()).isEqualTo("a:7400");
+        }
+        assertThat(receiver.arrivals).isEmpty();
+        new Peer(FreePorts.address()).sendUntilHeard(receiver);
     }
 
     @Test
