@@ -61,36 +61,6 @@ final class LostPiecesTest {
     }
 
     @Test
-    void progressGoesOnWhileAWindowWaitsForItsFirstRows() {
-        long after = scene.world.wallMs();
-        int[] windows = {0};
-        for (int node = 0; node < NODES; node++) {
-            long[] heardAtMs = {0};
-            boolean[] hasBegun = {false};
-            Subscriber timed = (lines, sent) -> {
-                if (!hasBegun[0] && heardAtMs[0] > 0) {
-                    breaksMs.add(scene.world.wallMs() - heardAtMs[0]);
-                }
-                heardAtMs[0] = scene.world.wallMs();
-                if (!hasBegun[0] && lines.stream().anyMatch(line -> line.rowBytes() > 0)) {
-                    hasBegun[0] = true;
-                    windows[0]++;
-                }
-                sent.run();
-            };
-            scene.await(scene.node(node).subscribe(List.of(new Cursor("q", after - 500)), timed))
-                    .start();
-        }
-        scene.world.runFor(500);
-        scene.await(scene.ingest(0, LongStream.range(0, ROWS)));
-        scene.world.network().setBandwidth((from, to) -> true, 1 << 18);
-        scene.world.runFor(10_000);
-
-        assertThat(windows[0]).isGreaterThanOrEqualTo(ClusterView.COPIES);
-        assertThat(Collections.max(breaksMs)).as("the longest break").isLessThan(400);
-    }
-
-    @Test
     void oneThatIsOnlySlowIsSeldomSentTwice() {
         long before = scene.world.network().bytesSent();
         IntStream.range(0, NODES).forEach(this::readWindowOn);

@@ -9,9 +9,7 @@ import dev.millrace.records.MillraceException;
 import dev.millrace.records.wire.Bytes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -77,7 +75,6 @@ final class LineOutbox {
 
     private final ArrayDeque<Entry> unasked = new ArrayDeque<>(0);
     private final ArrayDeque<Handover> unsent = new ArrayDeque<>(4);
-    private ResultLine.@Nullable Progress lastProgress;
     private long readyLineBytes;
     private long readyPieceBytes;
     private long lineBytes;
@@ -127,51 +124,12 @@ final class LineOutbox {
         if (!part.window().isStub()) {
             add(new ResultLine.MoreRows(part.window().body()));
         } else if (!closed) {
-            takeBackBegunWindow();
             Entry entry = new Entry(clock.steadyMs(), null, part);
             behind.add(entry);
             unasked.add(entry);
             unaskedBytes += entry.unaskedBytes;
             fetch();
         }
-    }
-
-    /** While a window waits for its rows, newer progress waits behind it. So the subscriber gets the last again. */
-    void beat() {
-        if (lastProgress != null && ready.isEmpty() && unsent.isEmpty() && firstWindowAwaitsRows()) {
-            makeReady(new ResultLine.Progress(
-                    lastProgress.time(),
-                    lastProgress.logTime(),
-                    List.of(),
-                    List.of(),
-                    lastProgress.notices(),
-                    Map.of()));
-        }
-    }
-
-    private void takeBackBegunWindow() {
-        if (behind.isEmpty()
-                && subscriber.mayBeRefused()
-                && lastProgress != null
-                && !ready.isEmpty()
-                && ready.get(ready.size() - 1) instanceof ResultLine.Window window) {
-            ready.remove(ready.size() - 1);
-            readyLineBytes -= bytesOf(window);
-            behind.add(new Entry(clock.steadyMs(), window, null));
-        }
-    }
-
-    /** No beat can be sent inside a line, so one does not begin until the pieces that were asked for first have come. */
-    private boolean firstWindowAwaitsRows() {
-        if (lastProgress == null || !subscriber.mayBeRefused() || behind.size() < 2) {
-            return false;
-        }
-        Iterator<Entry> entries = behind.iterator();
-        boolean isWindow = entries.next().line instanceof ResultLine.Window;
-        Entry next = entries.next();
-        return isWindow
-                && next.stub != null
-                && (next.pieces.isEmpty() || next.pieces.stream().anyMatch(piece -> piece.bytes == null));
     }
 
     /** Gives up the first stub and what follows it. Without a last line, the subscriber is gone and gets nothing more. */
@@ -245,7 +203,7 @@ final class LineOutbox {
     }
 
     private void takeArrived() {
-        for (Entry first = behind.peek(); first != null && !firstWindowAwaitsRows(); first = behind.peek()) {
+        for (Entry first = behind.peek(); first != null; first = behind.peek()) {
             if (first.line != null) {
                 readyLineBytes += bytesOf(first.line);
                 makeReady(first.line);
@@ -264,9 +222,6 @@ final class LineOutbox {
 
     private void makeReady(ResultLine line) {
         ready.add(line);
-        if (line instanceof ResultLine.Progress progress) {
-            lastProgress = progress;
-        }
         if (gathering == null
                 || !gathering.isMoreComing()
                 || readyLineBytes > MOST_GATHERED_BYTES

@@ -352,7 +352,6 @@ final class OpenSubscription implements Subscription {
 
     /** Runs about every 100 ms. */
     void beat() {
-        outbox.beat();
         if (outbox.isLate()) {
             legs.detach();
             twinLegs.detach();

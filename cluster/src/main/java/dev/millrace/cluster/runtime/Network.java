@@ -1,8 +1,8 @@
 package dev.millrace.cluster.runtime;
 
-import java.util.function.Consumer;
 import dev.millrace.records.wire.Bytes;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /** Frames between nodes. One may be lost, late, repeated or overtaken, but never arrives changed. */
 public interface Network {

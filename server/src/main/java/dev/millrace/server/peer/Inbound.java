@@ -1,6 +1,5 @@
 package dev.millrace.server.peer;
 
-import java.util.function.IntFunction;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.server.runtime.NettyLoop;
@@ -12,6 +11,7 @@ import java.io.IOException;
 import java.net.ProtocolException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
+import java.util.function.IntFunction;
 
 /** A connection from a peer. It begins on the node's loop, and moves to the bulk thread if its greeting says so. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failure closes the channel, and that is handled.
@@ -106,7 +106,8 @@ final class Inbound extends ChannelInboundHandlerAdapter {
     }
 
     private void deliver(String from, Bytes frame) {
-        BiConsumer<String, Bytes> receiver = isStray() ? host.strayReceiver() : host.receiverByLevel().apply(reader.level());
+        BiConsumer<String, Bytes> receiver =
+                isStray() ? host.strayReceiver() : host.receiverByLevel().apply(reader.level());
         if (host.loop().thread().inEventLoop()) {
             host.loop().runNow(() -> receiver.accept(from, frame));
             return;

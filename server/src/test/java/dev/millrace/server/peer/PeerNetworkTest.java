@@ -1,9 +1,9 @@
 package dev.millrace.server.peer;
 
-import dev.millrace.cluster.runtime.Build;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.millrace.cluster.runtime.Build;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.Network.Traffic;
 import dev.millrace.records.wire.Bytes;
