@@ -13,15 +13,15 @@ final class ToldStretches {
 
     private static final int MOST_STRETCHES = 512;
 
-    private record Subject(String stream, Notice.Cause cause, List<String> queries) {}
+    private record Subject(String stream, Notice.Cause cause, boolean onward, List<String> queries) {}
 
     /** Each stretch's end by its start. No two touch. */
     private final Map<Subject, TreeMap<Long, Long>> bySubject = new LinkedHashMap<>(16, 0.75f, true);
 
     /** Returns whether any of it is news. */
     boolean add(String stream, Notice notice, List<String> queries) {
-        TreeMap<Long, Long> told =
-                bySubject.computeIfAbsent(new Subject(stream, notice.cause(), queries), subject -> new TreeMap<>());
+        TreeMap<Long, Long> told = bySubject.computeIfAbsent(
+                new Subject(stream, notice.cause(), notice.onward(), queries), subject -> new TreeMap<>());
         long from = notice.from();
         long to = notice.to();
         Map.Entry<Long, Long> around = told.floorEntry(from);

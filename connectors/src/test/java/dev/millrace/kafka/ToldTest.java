@@ -3,6 +3,7 @@ package dev.millrace.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.records.Notice;
+import dev.millrace.records.ToldStretches;
 import java.util.BitSet;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -30,5 +31,15 @@ class ToldTest {
             assertThat(written).isEqualTo(expected);
         }
         assertThat(told.stoppedLife()).isEqualTo(7);
+    }
+
+    @Test
+    void aLossThatReachesOnwardIsToldOnceEvenInsideAnother() {
+        Notice onward = new Notice(Notice.Cause.LOST, 20, 30, 0, 0, true);
+        ToldStretches told = ToldStretches.NONE.plus(new Notice(Notice.Cause.LOST, 10, 40, 0));
+
+        assertThat(told.newsIn(onward)).containsExactly(onward);
+        String saved = new Told(-1, told.plus(onward)).text();
+        assertThat(Told.parse(saved).stretches().newsIn(onward)).isEmpty();
     }
 }

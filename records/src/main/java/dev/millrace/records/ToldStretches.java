@@ -17,12 +17,12 @@ public record ToldStretches(List<Notice> all) {
     /** As many as the cluster keeps of a stream's stalls. */
     private static final int MOST = 256;
 
-    /** The parts of a notice that have not been told. */
+    /** The parts of a notice that have not been told. Only one that reached onward can have told of another that does. */
     public List<Notice> newsIn(Notice notice) {
         List<Notice> news = new ArrayList<>();
         long from = notice.from();
         for (Notice old : all) {
-            if (touch(old, notice)) {
+            if (touch(old, notice) && (old.onward() || !notice.onward())) {
                 if (from < old.from()) {
                     news.add(partOf(notice, from, old.from()));
                 }
@@ -36,12 +36,7 @@ public record ToldStretches(List<Notice> all) {
     }
 
     public ToldStretches plus(Notice notice) {
-        Notice joined = all.stream()
-                .filter(old -> touch(old, notice))
-                .reduce(
-                        notice,
-                        (one, other) -> new Notice(
-                                one.cause(), Math.min(one.from(), other.from()), Math.max(one.to(), other.to()), 0));
+        Notice joined = all.stream().filter(old -> touch(old, notice)).reduce(notice, Notice::joinedWith);
         List<Notice> more = Stream.concat(all.stream().filter(old -> !touch(old, notice)), Stream.of(joined))
                 .sorted(Comparator.comparingLong(Notice::from))
                 .toList();

@@ -170,9 +170,11 @@ public final class RaisedAlarms {
     private List<ResultLine> marking(List<QueryInfo> behind, List<ResultLine> lines) {
         Set<Long> ids = behind.stream().map(QueryInfo::id).collect(Collectors.toSet());
         Predicate<QueryInfo> lackRecords = ticks.view().shortfalls().lackRecords();
+        Predicate<QueryInfo> lackRows = ticks.view().sourceLosses().lackRows(ticks.view());
         return lines.stream()
                 .map(line -> line instanceof ResultLine.Raised raised
                                 && (ids.contains(raised.query().id())
+                                        || lackRows.test(raised.query())
                                         || (raised.query().registration().isAlarm()
                                                 && lackRecords.test(raised.query())))
                         ? new ResultLine.Raised(

@@ -2,10 +2,12 @@ package dev.millrace.cluster.delivery;
 
 import dev.millrace.cluster.view.Catalog;
 import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.LateSource;
 import dev.millrace.cluster.view.Lives;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.RootClocks;
 import dev.millrace.cluster.view.WindowClock;
+import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.WindowGrid;
 import java.util.List;
@@ -38,6 +40,16 @@ final class OtherLives {
                                 .flatMap(life -> Stream.ofNullable(missedOf(life, start, view))))
                 .reduce(Gap::joinedWith)
                 .orElse(null);
+    }
+
+    /** Whether such a cursor may have passed over late notices too. Those can concern any later window, since a stamp can be far ahead. */
+    static boolean passesNotices(Start start, ClusterView view) {
+        long noticed = Objects.requireNonNullElse(start.cursor().noticesAfter(), 0L);
+        return view.follows(Edition.EIGHTH)
+                && start.lives().stream()
+                        .anyMatch(life -> !Start.isOf(start.cursor(), life)
+                                && noticed > life.givesAfter()
+                                && !LateSource.of(life, view).isEmpty());
     }
 
     /** Progress may have moved the cursor while the name had no query, past where this one then began. */

@@ -5,6 +5,7 @@ import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Lives;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.ShardId;
+import dev.millrace.cluster.view.SourceLosses;
 import dev.millrace.cluster.view.Spread;
 import dev.millrace.cluster.view.WindowClock;
 import dev.millrace.engine.time.Gap;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -131,9 +133,20 @@ final class StreamNotices {
                 view.sourceLosses().all().filter(loss -> !isTold(loss)).toList();
         List<Audience> everyone = news.isEmpty() ? List.of() : everyone();
         for (Change.SourceLost loss : news) {
-            tellSourceLoss(loss, everyone);
+            tellSourceLoss(
+                    loss,
+                    Stream.concat(endedDuring(loss.span()), everyone.stream()).toList());
             lastSourceLosses.put(loss.streamId(), loss.span().to());
         }
+    }
+
+    /** A source tells of its loss afterwards, when the subscriber may have left behind some of the lives that lack the rows. */
+    private Stream<Audience> endedDuring(Gap lost) {
+        return tracks.stream()
+                .flatMap(track -> view.catalog().rememberedLives(track.life().name()).stream()
+                        .filter(life -> life.id() < track.life().id() && Start.givesResults(life))
+                        .filter(life -> lost.from() < life.endsAt() && life.endsAt() < lost.to())
+                        .map(life -> new Audience(track, life)));
     }
 
     private boolean isTold(Change.SourceLost loss) {
@@ -141,17 +154,25 @@ final class StreamNotices {
     }
 
     private void tellSourceLoss(Change.SourceLost loss, List<Audience> audience) {
-        Spread spread = new Spread(
-                view,
-                query -> query.registration().streamId() == loss.streamId() ? lackedBy(query, loss.span()) : null);
-        tell(Notice.Cause.LOST, audience, spread::in);
+        Spread spread = new Spread(view, query -> lackedBy(query, loss));
+        boolean isOfTable = view.catalog().table(loss.streamId()) != null;
+        tell(Notice.Cause.LOST, audience, life -> {
+            Spread.Hit hit = spread.in(life);
+            // A table keeps a key's old row until that key changes again.
+            return hit != null && isOfTable
+                    ? new Spread.Hit(loss.streamId(), hit.stamps(), hit.isWindowed(), true)
+                    : hit;
+        });
     }
 
-    private @Nullable Gap lackedBy(QueryInfo query, Gap lost) {
-        if (!view.catalog().isReader(query)) {
-            return ranIn(query, lost) ? stampsOf(query, lost) : null;
+    private @Nullable Gap lackedBy(QueryInfo query, Change.SourceLost loss) {
+        Gap lost = loss.span();
+        if (SourceLosses.wouldHaveRead(query, loss, view.catalog())) {
+            return stampsOf(query, lost);
         }
-        return lost.to() > query.givesEndsAfter()
+        return query.registration().streamId() == loss.streamId()
+                        && view.catalog().isReader(query)
+                        && lost.to() > query.givesEndsAfter()
                         && query.registration().doubt().hidesResults()
                 ? lost
                 : null;
@@ -209,7 +230,9 @@ final class StreamNotices {
     private void tellDelay(int streamId, Gap span, List<Audience> audience) {
         Spread spread = new Spread(
                 view,
-                query -> query.registration().streamId() == streamId && query.measured() == null && ranIn(query, span)
+                query -> query.registration().streamId() == streamId
+                                && query.measured() == null
+                                && Lives.ranIn(query, span)
                         ? span
                         : null);
         tell(Notice.Cause.DELAYED, audience, life -> {
@@ -228,10 +251,6 @@ final class StreamNotices {
                 Notice.Cause.LOST,
                 audience,
                 life -> shard == null || life.registration().doubt().isOnward() ? spread.in(life) : spread.under(life));
-    }
-
-    private static boolean ranIn(QueryInfo query, Gap accepted) {
-        return Lives.countsFrom(query) < accepted.to() && accepted.from() < query.endsAt();
     }
 
     /** Those that a row which was accepted then, and was not late, could have had. */
@@ -256,7 +275,7 @@ final class StreamNotices {
             Told told = new Told(hit.streamId(), hit.stamps(), hit.onward());
             if (each.hasWindowsIn(hit.stamps())) {
                 due.add(Map.entry(each, told));
-            } else if (hit.onward()) {
+            } else if (hit.onward() && each.life.id() >= each.track.life().id()) {
                 passed.computeIfAbsent(cause, none -> new LinkedHashMap<>())
                         .merge(each, told, (one, other) -> one.stamps.to() > other.stamps.to() ? one : other);
             }

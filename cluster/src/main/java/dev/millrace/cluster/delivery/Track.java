@@ -50,6 +50,8 @@ final class Track implements Reading, CatalogFollower {
     /** The same, for what its cursor may pass over if it is of another life. */
     private @Nullable Gap missed;
 
+    private final boolean missedNotices;
+
     /** The same, for the windows that the life leaves to the one before it. */
     private @Nullable Gap withheld;
     /** The {@code starts_at} that the subscriber takes for this name's, if any. */
@@ -82,6 +84,7 @@ final class Track implements Reading, CatalogFollower {
             lostLife = LostLife.before(life, clientAfter, subscription.view());
         }
         missed = subscription.isForUser() && lostLife == null ? OtherLives.missedBy(start, subscription.view()) : null;
+        missedNotices = missed != null && OtherLives.passesNotices(start, subscription.view());
         beginLife();
     }
 
@@ -275,13 +278,13 @@ final class Track implements Reading, CatalogFollower {
 
     private void tellDoubts() {
         if (withheld != null) {
-            tellOfLoss(withheld);
+            tellOfLoss(withheld, false);
             withheld = null;
         }
         if (lostLife != null) {
             subscription.send(new ResultLine.Lost(spelling.apply(life), lostLife.from(), lostLife.to()));
         } else if (missed != null) {
-            tellOfLoss(missed);
+            tellOfLoss(missed, missedNotices);
         } else {
             return;
         }
@@ -290,13 +293,13 @@ final class Track implements Reading, CatalogFollower {
         subscription.onDoubtTold(this);
     }
 
-    private void tellOfLoss(Gap stretch) {
+    private void tellOfLoss(Gap stretch, boolean onward) {
         ClusterView view = subscription.view();
         subscription.send(new ResultLine.StreamNotice(
                 view.catalog().stream(view.derived().streamUnder(life, view.catalog()))
                         .name()
                         .written(),
-                new Notice(Notice.Cause.LOST, stretch.from(), stretch.to(), 0),
+                new Notice(Notice.Cause.LOST, stretch.from(), stretch.to(), 0, 0, onward),
                 List.of(nameOf(life))));
     }
 

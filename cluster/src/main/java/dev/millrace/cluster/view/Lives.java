@@ -50,6 +50,11 @@ public final class Lives {
         return Math.min(life.startsAt(), life.registration().startsAt());
     }
 
+    /** Whether it counts any of the records that were accepted then. */
+    public static boolean ranIn(QueryInfo life, Gap accepted) {
+        return countsFrom(life) < accepted.to() && accepted.from() < life.endsAt();
+    }
+
     /** The earliest stamp in the life's windows that end after this. */
     public static long firstStampOf(QueryInfo life, long after) {
         WindowGrid grid = WindowGrid.of(life.registration().plan());

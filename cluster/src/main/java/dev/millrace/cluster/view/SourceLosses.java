@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** The rows that streams' sources have reported as lost before they were sent. Subscribers are told of them. For a derived stream, they are the stamps of marked results that may have begun a session or a match. */
@@ -28,6 +29,31 @@ public final class SourceLosses implements ViewPart {
     public Gap lastOf(int streamId) {
         List<Gap> known = spans.get(streamId);
         return known == null ? new Gap(0, 0) : known.get(known.size() - 1);
+    }
+
+    /** Whether a live query, or one under it, has gone on without such rows. The test is for one state of the catalog. */
+    public Predicate<QueryInfo> lackRows(ClusterView view) {
+        Spread spread = new Spread(
+                view,
+                query -> spans.keySet().stream()
+                        .map(streamId -> new Change.SourceLost(streamId, lastOf(streamId)))
+                        .filter(loss -> wouldHaveRead(query, loss, view.catalog()))
+                        .findFirst()
+                        .map(Change.SourceLost::span)
+                        .orElse(null));
+        return query -> !spans.isEmpty() && spread.in(query) != null;
+    }
+
+    /** Whether the query itself ran then, and the rows were records of its stream, or changes of a table that it joins. */
+    public static boolean wouldHaveRead(QueryInfo query, Change.SourceLost loss, Catalog catalog) {
+        TableInfo table = catalog.table(loss.streamId());
+        return Lives.ranIn(query, loss.span())
+                && (query.registration().streamId() == loss.streamId()
+                        ? !catalog.isReader(query)
+                        : table != null
+                                && table.isJoinedBy(
+                                        query.registration(),
+                                        catalog.stream(table.id()).name()));
     }
 
     /** Rises whenever they may have changed. It is not the same on every node. */

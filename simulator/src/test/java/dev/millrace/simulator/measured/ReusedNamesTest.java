@@ -78,6 +78,23 @@ final class ReusedNamesTest {
                 .anyMatch(notice -> isLossOf(notice, stamp));
     }
 
+    @Test
+    void andThatLaterWindowsMayLackRowsToo() {
+        Desk desk = new Desk(STREAM + "CREATE QUERY q " + COUNT);
+        List<ResultLine> lines = desk.follow(new Cursor("q", 0L));
+        desk.sql("DROP QUERY q");
+        long farAhead = desk.now() + 3_600_000;
+        desk.send(farAhead);
+        desk.world.runFor(4_000);
+        desk.sql("CREATE " + BACKFILLED + COUNT);
+        desk.world.runFor(3_000);
+
+        assertThat(desk.notices("q")).anyMatch(notice -> notice.covers(farAhead));
+        assertThat(desk.notices(cursorAfter(lines)))
+                .as("the notice that it passed over")
+                .anyMatch(notice -> notice.onward() || notice.covers(farAhead));
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {COUNT, "AS SELECT n FROM counts"})
     void punctualRowsCountUnderANameThatWasOnAQuickerClock(String select) {

@@ -1,0 +1,18 @@
+# A32: a reader that is dropped while its input stalls gives up its last windows
+
+**Open.** A model [checking the promises](../promise-check-0.5.0-again.md) saw two readers end so under faults. Release 0.4.0 does the same.
+
+**How it shows.** A `DROP` waits up to 16 s for the windows that had closed below a reader. If they have not come, the reader ends in an `error` line, and never gives them, even though its input goes on later. P29 allows that only for a heavy query.
+The error is true, and the input keeps those windows.
+
+**Cause.** A reader's rows enter the log only as its input gives them, and a query reads no tick after its `DROP`.
+
+**What was weighed.** None of these was built.
+
+| Option | Why not |
+|---|---|
+| Wait longer, or refuse the `DROP` | `DROP` must always work. It is the way out when the input will never go on |
+| Give an `ends_at` at the last window that it has | The same windows would be missing, with no error. The end would also be before the `DROP` was sent |
+| Let the reader run on, unseen, until it is level | This is the real fix. Its derived stream, its subqueries, and with `CASCADE` its inputs and their stream would have to outlive the `DROP`. The name's next query could begin meanwhile, but a name's lives must not overlap in the log. It would still need a limit, past which it ends as now |
+
+**Tests.** `DroppedReadersTest`. The first shows that nothing is missing in silence, and the second is expected to fail.

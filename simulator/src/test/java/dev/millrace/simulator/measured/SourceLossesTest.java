@@ -1,0 +1,125 @@
+package dev.millrace.simulator.measured;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.cluster.delivery.Cursor;
+import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.engine.Lookup;
+import dev.millrace.records.Condition;
+import dev.millrace.records.Notice;
+import dev.millrace.records.ProducerNumber;
+import dev.millrace.records.text.RecordFormat;
+import dev.millrace.records.wire.Bytes;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A source tells of its loss long after that began, when the name may have another query. */
+final class SourceLossesTest {
+    private static final String URL = "http://127.0.0.1/hook";
+    private static final String COUNT =
+            " QUERY q AS SELECT COUNT(*) AS n FROM TUMBLE(%s, INTERVAL '1 s') WHERE kw > %d GROUP BY window_end;";
+    private static final String KEYED = """
+            CREATE STREAM s (ts TIMESTAMP, kw BIGINT); CREATE STREAM other (kw BIGINT); CREATE TABLE t (kw BIGINT PRIMARY KEY, v INT);
+            CREATE QUERY latest AS SELECT DISTINCT ON (kw) kw, ts FROM s ORDER BY kw, accepted_at DESC;
+            CREATE ALARM off ON s PER kw RAISE WHEN kw < 20; CREATE ALARM dark ON RAISED(off) RAISE WHEN COUNT(*) > 1;
+            CREATE QUERY joined AS SELECT v FROM other JOIN t USING (kw); CREATE ALARM high ON joined RAISE WHEN v > 5;
+            CREATE QUERY plain AS SELECT kw FROM other""";
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            accepted_at | CREATE OR REPLACE    | s, ts
+            ts          | CREATE OR REPLACE    | s, ts
+            accepted_at | DROP QUERY q; CREATE | s, ts
+            accepted_at | DROP QUERY q; CREATE | other, accepted_at
+            """)
+    void whoeverHasPassedTheEarlierQueryIsToldOfItsWindowsToo(String followed, String change, String next) {
+        Desk desk = new Desk("""
+                CREATE STREAM s (ts TIMESTAMP, kw BIGINT, WATERMARK FOR ts AS %s - INTERVAL '1 s') WITH (max_ahead = '1 second');
+                CREATE STREAM other (kw BIGINT); CREATE %s
+                CREATE SINK k FROM q WITH (connector = 'http', format = 'json', url = '%s')""".formatted(followed, COUNT.formatted("s, ts", 0), URL));
+        List<ResultLine> live = desk.follow(new Cursor("q", 0L));
+        sendFor(desk, 3);
+        long lostAt = desk.now();
+        sendFor(desk, 6);
+        desk.sql(change + COUNT.formatted(next, -1));
+        sendFor(desk, 9);
+        Cursor passed = new Cursor("q", desk.now() - 3_000)
+                .withLife(desk.view(0).catalog().findLives("q").get(1).startsAt());
+
+        report(desk, "s", lostAt);
+        sendFor(desk, 9);
+
+        assertThat(Desk.noticesIn(live, "q")).as("the earlier query's loss").anyMatch(notice -> notice.covers(lostAt));
+        assertThat(desk.notices(passed)).anyMatch(notice -> notice.covers(lostAt));
+        assertThat(desk.fleet.webhooks().postsTo(URL).stream().flatMap(post -> post.elements().stream()))
+                .anyMatch(line -> line.get("short") instanceof Map<?, ?> notice
+                        && notice.get("from") instanceof Long from
+                        && from <= lostAt);
+        assertThat(desk.notices(new Cursor("q", null)))
+                .as("for a later subscriber")
+                .isEmpty();
+    }
+
+    @Test
+    void soIsTheSubscriberOfAQueryThatHasNoNext() {
+        Desk desk = new Desk(KEYED);
+        List<ResultLine> live = desk.follow(new Cursor("joined", 0L));
+        long lostAt = desk.now();
+        desk.sql("DROP QUERY joined CASCADE");
+        desk.world.runFor(5_000);
+        report(desk, "other", lostAt);
+
+        assertThat(Desk.noticesIn(live, "joined")).anyMatch(notice -> notice.covers(lostAt));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"s, 'latest off dark'", "t, high", "other, high"})
+    void keysThatRestOnTheLostRowsStayInDoubt(String source, String doubted) {
+        Desk desk = new Desk(KEYED);
+        report(desk, source, desk.now());
+        desk.restartFromCheckpoints();
+        desk.sql("CREATE ALARM later ON s PER kw RAISE WHEN kw > 5");
+        desk.world.runFor(30_000);
+
+        List<ResultLine> lookUp = desk.await(desk.nextNode().latest("latest", Lookup.Parts.ALL));
+        assertThat(Stream.concat(Desk.only(ResultLine.Raised.class, lookUp).stream(), desk.raised().stream())
+                        .filter(read -> read.keys().gap())
+                        .map(read -> read.query().name().written()))
+                .containsExactlyInAnyOrder(doubted.split(" "));
+    }
+
+    @Test
+    void aTablesLossReachesOnwardThroughTheQueriesThatJoinIt() {
+        Desk desk = new Desk(KEYED);
+        report(desk, "t", desk.now());
+        desk.world.runFor(20_000);
+
+        for (String query : List.of("joined", "high")) {
+            assertThat(desk.notices(new Cursor(query, null)))
+                    .map(Notice::onward)
+                    .containsExactly(true);
+        }
+        assertThat(desk.notices("plain")).isEmpty();
+    }
+
+    private static void report(Desk desk, String source, long since) {
+        desk.await(desk.nextNode()
+                .ingest(
+                        source,
+                        RecordFormat.BINARY,
+                        Bytes.EMPTY,
+                        new ProducerNumber("p", 0, new Condition.Lost(since))));
+        desk.world.runFor(500);
+    }
+
+    private static void sendFor(Desk desk, int seconds) {
+        for (int second = 0; second < seconds; second++) {
+            desk.send(desk.now());
+            desk.world.runFor(1_000);
+        }
+    }
+}
