@@ -8,7 +8,6 @@ It is open.
 
 **Cause.** Each piece of a large window takes a round trip to a replica, and `progress` cannot be sent inside the window's line. This is the case that [C43](c43-window-stands-in-a-partition.md) left.
 
-<<<<<<< ours
 **What was tried.** The same seed later stood for 1,600 ms in a window of under 4 kB, whose node was cut off from one replica while the others could not give it yet.
 So for a while a line began only once the pieces that were asked for first had come, and the last `progress` was repeated until then. That was undone. Its test passed without it,
 and no scene could be found in which it helped much. These are the longest breaks, in ms:
@@ -23,9 +22,6 @@ and no scene could be found in which it helped much. These are the longest break
 Holding back only a window whose pieces had all been asked for gave the same figures in the last three.
 
 For a window that passes the subscriber's allowance, C43 says why ending the subscription, sending blanks or fetching the whole window first would not do. A fix needs windows that are cut into several lines, which changes what clients read.
-=======
-**What was tried.** It was traced, and no fix was built. C43 says why ending the subscription, sending blanks or fetching the whole window first would not do. A fix needs windows that are cut into several lines, which changes what clients read.
->>>>>>> theirs
 Blanks would not even serve clients that time bytes, since a binary frame states its length first and has no room for them.
 
 **Test.** `LostPiecesTest.aSlowLinkMakesNoSubscriberMissTheBeat`, which is marked.
