@@ -15,8 +15,15 @@ Real nodes of both releases then posted to 36 kinds of receiver, with and withou
 | The library's sockets need the module `jdk.net`, which the manual's `jlink` runtime lacks, and would use a SOCKS proxy | `ReceiverConnections` opens them |
 | A `Content-Length` that is stated twice failed the post | The status counts, and the connection is closed |
 | A 2xx whose body is cut short, or never ends, was a failure in 0.4.0 | It counts as taken, as the manual says. The next post still waits for the answer's end or its time-out |
-| A 408 on a connection that has been idle for under 4 s is read as the next post's answer | Nothing. That post is sent again at once, like any that failed |
+| An answer with over 255 headers, or one of over 64 KiB, is a failure | Nothing. The library can bound a head's memory only so |
+
+**What the fix broke.** A model testing it found two new bugs.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| A receiver that answered before it read got 1,002 of 11,002 raises, and nobody was told | The library closes a connection that it cannot reuse with a reset, which drops what is unread | The socket is never reset | `aReceiverThatAnswersFirst...` |
+| After a body that was longer than its stated length, the next post waited 10 s and came twice | The stray bytes were taken for its answer | A connection that has any is closed | `bytesAfterAnAnswer...` |
 
 **Test.** `HttpReceiversTest.interimAnswersArePassedOver`. `aPostThatHasGoneStale...` shows what the earlier change was for.
 
-**Cost.** Three jars of 2.4 MB in all, which a node loads with its first post. Each post first waits 1 ms to see that its connection is still open.
+**Cost.** Three jars of 2.4 MB in all, which a node loads with its first post. Each post first waits 2 ms to see that its connection is open and quiet.

@@ -10,17 +10,12 @@ import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 import org.apache.hc.client5.http.config.ConnectionConfig;
-import org.apache.hc.client5.http.impl.io.ManagedHttpClientConnectionFactory;
 import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManager;
 import org.apache.hc.client5.http.io.HttpClientConnectionManager;
 import org.apache.hc.client5.http.io.HttpClientConnectionOperator;
 import org.apache.hc.client5.http.io.ManagedHttpClientConnection;
-import org.apache.hc.core5.http.HttpException;
 import org.apache.hc.core5.http.HttpHost;
-import org.apache.hc.core5.http.HttpMessage;
 import org.apache.hc.core5.http.URIScheme;
-import org.apache.hc.core5.http.config.Http1Config;
-import org.apache.hc.core5.http.impl.DefaultContentLengthStrategy;
 import org.apache.hc.core5.http.io.SocketConfig;
 import org.apache.hc.core5.http.protocol.HttpContext;
 import org.apache.hc.core5.pool.PoolConcurrencyPolicy;
@@ -32,10 +27,15 @@ import org.apache.hc.core5.util.TimeValue;
  * a runtime made by {@code jlink} may lack.
  */
 final class ReceiverConnections implements HttpClientConnectionOperator {
-    private static final Http1Config HEAD_LIMITS = Http1Config.custom()
-            .setMaxLineLength(64 << 10)
-            .setMaxHeaderCount(256)
-            .build();
+    /** The library would close with a reset. That takes back whatever a receiver which answered early has yet to read. */
+    private static final class UnresettingSocket extends Socket {
+        UnresettingSocket() {
+            super(Proxy.NO_PROXY);
+        }
+
+        @Override
+        public void setSoLinger(boolean on, int seconds) {}
+    }
 
     private ReceiverConnections() {}
 
@@ -47,25 +47,12 @@ final class ReceiverConnections implements HttpClientConnectionOperator {
                 PoolReusePolicy.LIFO,
                 TimeValue.NEG_ONE_MILLISECOND,
                 null,
-                ManagedHttpClientConnectionFactory.builder()
-                        .http1Config(HEAD_LIMITS)
-                        .incomingContentLengthStrategy(ReceiverConnections::lengthOf)
-                        .build());
+                unbound -> new ReceiverConnection());
         pool.setDefaultMaxPerRoute(Integer.MAX_VALUE);
         pool.setDefaultConnectionConfig(ConnectionConfig.custom()
                 .setValidateAfterInactivity(TimeValue.ZERO_MILLISECONDS)
                 .build());
         return pool;
-    }
-
-    /** An answer's status counts even if its length is unclear, as when a proxy has stated it twice. */
-    private static long lengthOf(HttpMessage answer) {
-        try {
-            return DefaultContentLengthStrategy.INSTANCE.determineLength(answer);
-        } catch (HttpException unclear) {
-            answer.setHeader("Connection", "close");
-            return 0;
-        }
     }
 
     /** The socket is bound first, so that a cancel ends any wait. */
@@ -78,7 +65,7 @@ final class ReceiverConnections implements HttpClientConnectionOperator {
             SocketConfig config,
             HttpContext context)
             throws IOException {
-        Socket socket = new Socket(Proxy.NO_PROXY);
+        Socket socket = new UnresettingSocket();
         connection.bind(socket);
         socket.setTcpNoDelay(true);
         socket.connect(new InetSocketAddress(host.getHostName(), host.getPort()));

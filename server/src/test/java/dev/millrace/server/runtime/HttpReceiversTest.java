@@ -2,11 +2,9 @@ package dev.millrace.server.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchIOException;
 
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.SinkTarget;
-import java.io.ByteArrayOutputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -122,11 +120,39 @@ class HttpReceiversTest {
         }
     }
 
-    /** A call that is given up ends with a reset. */
-    private static String sentUntilTheEnd(Socket call) {
-        ByteArrayOutputStream sent = new ByteArrayOutputStream();
-        var unused = catchIOException(() -> call.getInputStream().transferTo(sent));
-        return sent.toString(StandardCharsets.UTF_8);
+    @ParameterizedTest
+    @ValueSource(strings = {"HTTP/1.0 204 No Content", OK + "\r\nConnection: close"})
+    void aReceiverThatAnswersFirstCanStillReadTheWholePost(String head) throws Exception {
+        try (ServerSocket receiver = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            CompletableFuture<Optional<String>> refusal = new HttpReceivers().post(targetAt(receiver), "key", BODY);
+            try (Socket call = receiver.accept()) {
+                call.getOutputStream().write((head + "\r\n\r\n").getBytes(StandardCharsets.UTF_8));
+                assertThat(refusal.join()).isEmpty();
+                assertThat(sentUntilTheEnd(call)).endsWith("[]");
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"}", "HTTP/1.1 408 Idle\r\nContent-Length: 0\r\n\r\n"})
+    void bytesAfterAnAnswerAreNotTakenForTheNext(String stray) throws Exception {
+        try (ServerSocket receiver = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            CompletableFuture<Optional<String>> first = new HttpReceivers().post(targetAt(receiver), "first", BODY);
+            try (Socket call = receiver.accept()) {
+                call.getOutputStream().write((OK + "\r\n\r\n" + stray).getBytes(StandardCharsets.UTF_8));
+                assertThat(first.join()).isEmpty();
+                CompletableFuture<Optional<String>> second =
+                        new HttpReceivers().post(targetAt(receiver), "second", BODY);
+                assertThat(sentUntilTheEnd(call)).doesNotContain("second");
+                answerWith(OK, receiver);
+                assertThat(second.join()).isEmpty();
+            }
+        }
+    }
+
+    /** It fails at a reset. */
+    private static String sentUntilTheEnd(Socket call) throws Exception {
+        return new String(call.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
     }
 
     private static SinkTarget targetAt(ServerSocket receiver) {
