@@ -29,8 +29,8 @@ import org.junit.jupiter.params.provider.MethodSource;
  * requests. {@code -Ddoubt.first=N} and {@code -Ddoubt.seeds=N} try other seeds.
  */
 final class DoubtPropertyTest {
-    /** Each trouble, and none. */
-    private static final int KINDS = Trouble.values().length + 1;
+    /** Each trouble but the last, and none. */
+    private static final int KINDS = Trouble.values().length;
     /** Seeds go in rounds of each kind on each time. Half of the troubles are followed by another. */
     private static final int ROUND = KINDS * Time.values().length;
 
@@ -50,6 +50,24 @@ final class DoubtPropertyTest {
                 .filter(kind -> kind > 0)
                 .mapToObj(kind -> List.of(Trouble.values()).get(kind - 1))
                 .toList();
+        check(random, time, troubles, dir);
+    }
+
+    static LongStream seedsOfSources() {
+        return seeds().limit(Long.getLong("doubt.seeds", 6));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seedsOfSources")
+    void alsoIfRulesChangeBeforeASourceReportsItsLoss(long seed, @TempDir Path dir) throws IOException {
+        check(
+                new Random(new SplittableRandom(seed).nextLong()),
+                List.of(Time.values()).get((int) (seed % Time.values().length)),
+                List.of(Trouble.SOURCE_LOSS, seed % 2 == 0 ? Trouble.REPLACEMENT : Trouble.REUSED_NAMES),
+                dir);
+    }
+
+    private static void check(Random random, Time time, List<Trouble> troubles, Path dir) throws IOException {
         Trial trial = new Trial(random, time, troubles);
         Map<String, Map<String, Told>> consumers = consume(trial, random, dir);
         if (List.of(Trouble.COUNTER_FALLS, Trouble.LATE_ROWS).containsAll(troubles)) {

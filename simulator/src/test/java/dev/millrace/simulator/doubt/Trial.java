@@ -4,6 +4,7 @@ import dev.millrace.client.transport.Json;
 import dev.millrace.cluster.access.Backend;
 import dev.millrace.cluster.access.NodeApi;
 import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.records.Condition;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
@@ -43,7 +44,9 @@ final class Trial {
         PAUSE,
         RESTART,
         LOSS,
-        RESTORE
+        RESTORE,
+        /** Rows never come, and their source says so only after any other trouble. */
+        SOURCE_LOSS
     }
 
     /** What the stack's windows go by. */
@@ -102,6 +105,7 @@ final class Trial {
     private boolean keepsPosts = true;
     private long requests;
     private long fall;
+    private long lostSince;
     /** On arrival, the rows that were due between these times have been held up. */
     private long heldFrom;
 
@@ -130,6 +134,11 @@ final class Trial {
         for (Trouble trouble : troubles) {
             sendFor(random.nextInt(20_000));
             make(trouble);
+        }
+        if (lostSince > 0) {
+            sendFor(random.nextInt(10_000));
+            ProducerNumber report = new ProducerNumber("source", 0, new Condition.Lost(lostSince));
+            site.ask(node -> node.ingest("s", RecordFormat.BINARY, Bytes.EMPTY, report));
         }
         sendFor(start + RUN_MS - world.wallMs());
         world.runFor(QUIET_MS);
@@ -204,6 +213,7 @@ final class Trial {
                 awaitAnswer(began);
             }
             case RESTORE -> restore();
+            case SOURCE_LOSS -> loseAtSource();
         }
     }
 
@@ -261,6 +271,16 @@ final class Trial {
             List<Reading> late = List.of(unsent.remove(0), unsent.remove(2));
             sendFor(late.get(1).ts - world.wallMs() + 3_000 + random.nextInt(12_000));
             send(late);
+        }
+    }
+
+    private void loseAtSource() {
+        lostSince = world.wallMs();
+        world.runFor(1_000 + random.nextInt(6_000));
+        lastIdeal = world.wallMs();
+        while (!unsent.isEmpty() && unsent.get(0).ts <= lastIdeal) {
+            String row = unsent.remove(0).json();
+            idealRows.append(time == Time.ARRIVAL ? logged(row, lastIdeal) : row);
         }
     }
 
