@@ -128,8 +128,8 @@ public final class RunningNode implements AutoCloseable {
     }
 
     /** See {@link HttpReceivers#finishPosts}. */
-    CompletableFuture<Void> finishPosts() {
-        return receivers.finishPosts();
+    CompletableFuture<?> finishPosts(CompletableFuture<?> until) {
+        return receivers.finishPosts(until);
     }
 
     /** Whether any node has accepted records in about the last second. */

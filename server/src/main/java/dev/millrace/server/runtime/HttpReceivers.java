@@ -39,19 +39,16 @@ public final class HttpReceivers implements Receivers {
     private final Executor callers = Executors.newCachedThreadPool(new DefaultThreadFactory("sinks", true));
 
     private final List<CompletableFuture<?>> posts = new ArrayList<>();
-    private boolean isStopping;
+    private CompletableFuture<?> gate = CompletableFuture.allOf();
 
-    /** Completes when the posts under way have ended. Any later one is neither sent nor answered, so the process must end next. */
-    public synchronized CompletableFuture<Void> finishPosts() {
-        isStopping = true;
-        return CompletableFuture.allOf(posts.toArray(CompletableFuture<?>[]::new));
+    /** Begins no further post before that future is done. Completes once the posts under way have ended, or then. */
+    public synchronized CompletableFuture<?> finishPosts(CompletableFuture<?> until) {
+        gate = until;
+        return CompletableFuture.anyOf(until, CompletableFuture.allOf(posts.toArray(CompletableFuture<?>[]::new)));
     }
 
     @Override
     public synchronized CompletableFuture<Optional<String>> post(SinkTarget target, String idempotencyKey, Bytes body) {
-        if (isStopping) {
-            return new CompletableFuture<>();
-        }
         CompletableFuture<Optional<String>> post = send(target, idempotencyKey, body);
         posts.removeIf(CompletableFuture::isDone);
         posts.add(post);
@@ -62,7 +59,8 @@ public final class HttpReceivers implements Receivers {
         PauseWatch watch = PauseWatch.start();
         long withinMs = ANSWER_WITHIN_MS + 1000 * (body.length() / SLOWEST_BYTES_A_SECOND);
         BooleanSupplier isStale = () -> watch.hasPaused() || watch.isStopped();
-        return make(() -> ReceiverCall.post(target, idempotencyKey, body, isStale), withinMs, bytes -> {})
+        return gate.thenCompose(open ->
+                        make(() -> ReceiverCall.post(target, idempotencyKey, body, isStale), withinMs, bytes -> {}))
                 .whenComplete((status, failure) -> watch.stop())
                 .handle((status, failure) ->
                         failure == null ? refusalOf(status) : Optional.of(causeOf(failure, withinMs)));

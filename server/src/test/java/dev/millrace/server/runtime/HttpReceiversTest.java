@@ -8,6 +8,7 @@ import dev.millrace.sql.plan.SinkTarget;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.nio.charset.StandardCharsets;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -104,19 +105,25 @@ class HttpReceiversTest {
     }
 
     @Test
-    void aStoppingNodeFinishesItsPostAndBeginsNoOther() throws Exception {
+    void aStoppingNodeFinishesItsPostAndHoldsOthersBackForAWhile() throws Exception {
         try (ServerSocket receiver = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             HttpReceivers receivers = new HttpReceivers();
             CompletableFuture<Optional<String>> first = receivers.post(targetAt(receiver), "first", BODY);
-            CompletableFuture<Void> finished = receivers.finishPosts();
+            CompletableFuture<Void> patience = new CompletableFuture<>();
+            CompletableFuture<?> finished = receivers.finishPosts(patience);
             CompletableFuture<Optional<String>> second = receivers.post(targetAt(receiver), "second", BODY);
             assertThat(finished).isNotDone();
 
             answerWith(OK, receiver);
             finished.join();
             assertThat(first.join()).isEmpty();
-            assertThat(receivers.finishPosts()).isDone();
-            assertThat(second).isNotDone();
+            receiver.setSoTimeout(100);
+            assertThatThrownBy(receiver::accept).isInstanceOf(SocketTimeoutException.class);
+
+            receiver.setSoTimeout(0);
+            patience.complete(null);
+            receiver.accept().close();
+            assertThat(second.join()).isPresent();
         }
     }
 
