@@ -15,4 +15,6 @@
 
 A node that takes a whole new view within that second does not know of the order, so a read there may still be up to 1 s early.
 
-**Cost.** After an order to an alarm on windows, reads of that alarm wait for up to 1 s, and keep their places among a node's 64 meanwhile. Sinks and lookups do not wait.
+**What the fix broke.** Waiting reads kept their places among a node's 64, so a model saw reads of other alarms refused. They now have places of their own (`ChangedAlarmsTest.readsThatWait...`).
+
+**Cost.** After an order to an alarm on windows, reads of that alarm wait for up to 1 s. Sinks and lookups do not wait.

@@ -27,9 +27,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers what is raised now, and begins subscriptions with it. Every method is called on the loop. */
 public final class RaisedAlarms {
-    private static final int MOST_UNDER_WAY = 64;
-    private static final long RETRY_AFTER_MS = 500;
-
     /** One alarm that is held up must not hide for long what all the others have raised. */
     private static final long PATIENCE_FOR_ALL_MS = 1_000;
 
@@ -37,13 +34,14 @@ public final class RaisedAlarms {
     private final Messenger messenger;
     private final Ticks ticks;
     private final Delivery delivery;
-    private int underWay;
+    private final ReadPlaces places;
 
     public RaisedAlarms(Environment environment, Messenger messenger, Ticks ticks, Delivery delivery) {
         this.environment = environment;
         this.messenger = messenger;
         this.ticks = ticks;
         this.delivery = delivery;
+        places = new ReadPlaces(environment.loop());
     }
 
     /**
@@ -61,7 +59,7 @@ public final class RaisedAlarms {
 
     /** For a sink or a request with orders, which has only a few under way. No crowd of users keeps it out. With no lookup, it gives all that is raised. */
     public void readForCluster(String name, @Nullable Lookup lookup, CompletableFuture<List<ResultLine>> reply) {
-        begin(List.of(name), lookup, false, reply::complete, reply::completeExceptionally);
+        begin(List.of(name), lookup, null, reply::complete, reply::completeExceptionally);
     }
 
     /** As {@link Delivery#subscribe}, where a cursor may ask to begin with what is raised. */
@@ -115,23 +113,21 @@ public final class RaisedAlarms {
             @Nullable Lookup lookup,
             Consumer<List<ResultLine>> then,
             Consumer<MillraceException> otherwise) {
-        if (underWay == MOST_UNDER_WAY) {
-            otherwise.accept(new MillraceException(
-                    ErrorCode.OVERLOADED,
-                    "this node is reading " + MOST_UNDER_WAY + " sets of raised alarms or latest rows already",
-                    RETRY_AFTER_MS));
+        ReadPlaces.Place place = places.take();
+        if (place == null) {
+            otherwise.accept(ReadPlaces.noneFree());
             return;
         }
-        underWay++;
         Consumer<List<ResultLine>> succeed =
-                counted(lines -> environment.loop().contain(() -> then.accept(lines), otherwise));
-        begin(names, lookup, true, succeed, counted(otherwise));
+                leaving(place, lines -> environment.loop().contain(() -> then.accept(lines), otherwise));
+        begin(names, lookup, place, succeed, leaving(place, otherwise));
     }
 
+    /** Only a user's read has a place. */
     private void begin(
             List<String> names,
             @Nullable Lookup lookup,
-            boolean isForUser,
+            ReadPlaces.@Nullable Place place,
             Consumer<List<ResultLine>> succeed,
             Consumer<MillraceException> fail) {
         ticks.answerAfterFreshTick(
@@ -143,17 +139,30 @@ public final class RaisedAlarms {
                         fail.accept(refusal);
                         return;
                     }
-                    Consumer<List<QueryInfo>> read = behind -> new RaisedRead(
-                                    environment,
-                                    messenger,
-                                    ticks.view(),
-                                    alarms,
-                                    lookup,
-                                    names.isEmpty(),
-                                    isForUser,
-                                    lines -> succeed.accept(marking(behind, lines)),
-                                    fail)
-                            .start();
+                    // A shard acts on an order only as its epoch closes. Sinks know that, and must not wait.
+                    long ordersKnownFrom = place == null || lookup != null
+                            ? 0
+                            : alarms.stream()
+                                    .mapToLong(ticks.view()::ordersKnownFrom)
+                                    .reduce(0, Math::max);
+                    Consumer<List<QueryInfo>> read = behind -> {
+                        RaisedRead reading = new RaisedRead(
+                                environment,
+                                messenger,
+                                ticks.view(),
+                                alarms,
+                                lookup,
+                                ordersKnownFrom,
+                                names.isEmpty(),
+                                place != null,
+                                lines -> succeed.accept(marking(behind, lines)),
+                                fail);
+                        if (place == null || ordersKnownFrom <= ticks.view().time()) {
+                            reading.start();
+                        } else if (!place.standAside(reading::start)) {
+                            fail.accept(ReadPlaces.noneFree());
+                        }
+                    };
                     if (names.isEmpty()) {
                         new LayerWait(ticks, alarms, PATIENCE_FOR_ALL_MS).await(read, fail);
                     } else {
@@ -183,9 +192,9 @@ public final class RaisedAlarms {
                 .toList();
     }
 
-    private <T> Consumer<T> counted(Consumer<T> outcome) {
+    private static <T> Consumer<T> leaving(ReadPlaces.Place place, Consumer<T> outcome) {
         return value -> {
-            underWay--;
+            place.leave();
             outcome.accept(value);
         };
     }

@@ -39,6 +39,8 @@ final class RaisedRead {
     private final ClusterView view;
     private final List<QueryInfo> alarms;
     private final @Nullable Lookup lookup;
+    /** It waits for no order that is known only later. */
+    private final long ordersKnownFrom;
     /** If so, one that is being backfilled gives what it has so far, marked, and does not hide the others. */
     private final boolean isOfAll;
 
@@ -57,6 +59,7 @@ final class RaisedRead {
             ClusterView view,
             List<QueryInfo> alarms,
             @Nullable Lookup lookup,
+            long ordersKnownFrom,
             boolean isOfAll,
             boolean isForUser,
             Consumer<List<ResultLine>> then,
@@ -68,6 +71,7 @@ final class RaisedRead {
         askedAt = view.time();
         this.alarms = alarms;
         this.lookup = lookup;
+        this.ordersKnownFrom = ordersKnownFrom;
         this.isOfAll = isOfAll;
         this.isForUser = isForUser;
         this.then = then;
@@ -147,10 +151,8 @@ final class RaisedRead {
                     .mapToLong(alarm -> alarm.lastClosing(askedAt))
                     .max()
                     .orElseThrow();
-            // A shard acts on an order only as its epoch closes. Sinks know that, and must not wait.
-            long notBefore = isForUser && lookup == null
-                    ? members.stream().mapToLong(view::ordersKnownFrom).reduce(dueAt, Math::max)
-                    : dueAt;
+            long knownFrom = members.stream().mapToLong(view::ordersKnownFrom).reduce(0, Math::max);
+            long notBefore = Math.max(dueAt, Math.min(knownFrom, ordersKnownFrom));
             request = new AskRaised(shard, ids, notBefore, lookup);
             turn = Math.max(0, ReplicaRead.replicasOf(shard, view).indexOf(messenger.address()));
         }

@@ -3,6 +3,7 @@ package dev.millrace.simulator.measured;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.millrace.cluster.access.NodeApi;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.records.ResultValues;
@@ -10,6 +11,7 @@ import dev.millrace.records.wire.ByteReader;
 import dev.millrace.simulator.world.Machine;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -95,6 +97,23 @@ final class ChangedAlarmsTest {
             assertThat(read.keys().rowCount()).as("raised keys").isEqualTo(ROUNDS - key);
             assertThat(read.keys().gap()).isFalse();
         }
+    }
+
+    @Test
+    void readsThatWaitForAnOrderKeepNoOtherOut() {
+        Desk desk = new Desk("CREATE STREAM s (kw INT); CREATE ALARM other ON s RAISE WHEN kw > 0;"
+                + "CREATE ALARM a ON TUMBLE(s, accepted_at, INTERVAL '10' SECOND) RAISE WHEN MAX(kw) > 0");
+        desk.world.runFor(3000 - desk.now() % 1000);
+        desk.sql("ACKNOWLEDGE ALARM a");
+        NodeApi node = desk.nextNode();
+        List<CompletableFuture<?>> reads = new ArrayList<>();
+        for (int read = 0; read < 200; read++) {
+            reads.add(node.raised(List.of(read % 20 == 0 ? "other" : "a")));
+            desk.world.runFor(3);
+        }
+        desk.world.runFor(1000);
+
+        assertThat(reads).allSatisfy(read -> assertThat(read).isCompleted());
     }
 
     @Test
