@@ -50,20 +50,39 @@ public final class UpgradeCommand {
     }
 
     private static int report(String reply, Reporter reporter) {
-        Map<String, Object> fields = Json.parseObject(Bytes.of(reply.getBytes(StandardCharsets.UTF_8)));
+        Map<String, Object> fields = fieldsOf(reply);
         StringWriter words = new StringWriter();
         Terminal.table(
                 List.of("NODE", "RELEASE", "LEVEL"),
                 Json.objects(fields, "nodes", UpgradeCommand::rowOf),
                 new PrintWriter(words));
-        if (fields.get("outdated") instanceof List<?> outdated && !outdated.isEmpty()) {
-            words.append(
-                    "These keep a rule that has been corrected, until they are dropped and created at the newest level:\n");
-            Json.objects(fields, "outdated", query -> "  " + query.get("name") + ": " + query.get("reason") + "\n")
-                    .forEach(words::append);
-        }
-        reporter.report(words + "The cluster is at level " + fields.get("level") + ".", reply);
+        reporter.report(words + outdatedIn(fields) + "The cluster is at level " + fields.get("level") + ".", reply);
         return CommandLine.ExitCode.OK;
+    }
+
+    /** For another command that has finalized. It says nothing unless some query is outdated. */
+    public static void reportOutdated(String reply, Reporter reporter) {
+        String words = outdatedIn(fieldsOf(reply));
+        if (!words.isEmpty()) {
+            reporter.report(words.stripTrailing(), reply);
+        }
+    }
+
+    private static Map<String, Object> fieldsOf(String reply) {
+        return Json.parseObject(Bytes.of(reply.getBytes(StandardCharsets.UTF_8)));
+    }
+
+    private static String outdatedIn(Map<String, Object> fields) {
+        if (!(fields.get("outdated") instanceof List<?> outdated) || outdated.isEmpty()) {
+            return "";
+        }
+        return "These keep a rule that has been corrected, until they are dropped and created at the newest level:\n"
+                + String.join(
+                        "",
+                        Json.objects(
+                                fields,
+                                "outdated",
+                                query -> "  " + query.get("name") + ": " + query.get("reason") + "\n"));
     }
 
     private static List<Object> rowOf(Map<?, ?> node) {

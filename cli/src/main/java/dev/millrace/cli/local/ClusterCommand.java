@@ -3,6 +3,7 @@ package dev.millrace.cli.local;
 import dev.millrace.cli.CommandFailure;
 import dev.millrace.cli.archive.Restoration;
 import dev.millrace.cli.archive.RestoreFlags;
+import dev.millrace.cli.client.UpgradeCommand;
 import dev.millrace.cli.output.JsonText;
 import dev.millrace.cli.output.Reporter;
 import dev.millrace.cli.security.CredentialFlags;
@@ -156,11 +157,11 @@ public final class ClusterCommand {
             return ExitCode.OK;
         }
 
-        private static void finalizeUpgrade(LocalCluster cluster) {
+        private void finalizeUpgrade(LocalCluster cluster) {
             List<URI> urls = cluster.nodes().stream().map(LocalNode::url).toList();
             try (MillraceClient client =
                     MillraceClient.connect(urls, ClientOptions.DEFAULTS.withCredentials(cluster.credentials()))) {
-                client.post("/v1/upgrade/finalize", "");
+                UpgradeCommand.reportOutdated(client.post("/v1/upgrade/finalize", ""), reporter);
             }
         }
     }
