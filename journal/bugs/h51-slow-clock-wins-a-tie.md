@@ -12,6 +12,9 @@ and it is believed after 2 s if the producers' clocks agree with it and it is at
 
 Doubting every such tie would need no state. But then one fast meter could confirm one fast clock whenever a voter was down, although three voters had agreed on the time just before.
 
-**Limit.** If the slow node takes over the lead before the tie is broken, the ticks that it has followed agree with its clock, and it has no doubt. Late rows are still told in notices.
+**A bug of the first fix.** A follower took the time as borne out only if its own clock agreed with the ticks. A model testing that fix had a node with a fast clock win a plain failover. It saw a tie, a gateway on its host confirmed its clock,
+and the cluster jumped 10 minutes ahead. Now there is no tie if the chosen clock continues the ticks (`AgreedClockTest.norIsANewLeadersOwnFastClock...`).
+
+**Limit.** If the lead changes before the tie is broken, or the shutdown lasted just as long as the clock is slow, that clock continues the ticks, and there is no doubt. Late rows are still told in notices.
 
 **Test.** `SuspendTest.aSlowClockOfTheOnlyTwoVoters...`, which fails without the fix.

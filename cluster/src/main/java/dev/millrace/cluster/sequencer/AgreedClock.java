@@ -83,7 +83,6 @@ final class AgreedClock {
     /** For a follower, so that it knows a jump for one when it comes to lead. */
     void observeTick(long time) {
         runningOffsetMs = OptionalLong.of(time - clock.steadyMs());
-        isSettled |= Math.abs(clock.wallMs() - time) <= JUMP_MS;
     }
 
     void observe(String node, long wallMs, long heldStepMs) {
@@ -184,7 +183,10 @@ final class AgreedClock {
             return OptionalLong.of(tiedByMs > 0 ? times[voters.size() / 2] : chosenMs);
         }
         long leadMs = times[voters.size() / 2] - chosenMs;
-        isSettled |= leadMs <= JUMP_MS;
+        boolean continuesTicks = tiedByMs == 0
+                && runningOffsetMs.isPresent()
+                && offByMs(chosenMs, runningOffsetMs.getAsLong() + steadyMs) == 0;
+        isSettled |= leadMs <= JUMP_MS || continuesTicks;
         tiedByMs = isSettled ? 0 : leadMs;
         return OptionalLong.of(chosenMs);
     }

@@ -87,6 +87,18 @@ class AgreedClockTest {
     }
 
     @Test
+    void norIsANewLeadersOwnFastClockASideOfATie() {
+        long rightMs = START_MS - 600_000;
+        agreed.observeTick(rightMs - 200);
+        for (; elapsedMs <= 10_000; elapsedMs += 1_000) {
+            agreed.observe("b", rightMs + elapsedMs, 0);
+            assertThat(agreed.nowMs(VOTERS)).hasValue(rightMs + elapsedMs);
+            assertThat(agreed.shownMs(VOTERS)).hasValue(rightMs + elapsedMs);
+        }
+        assertThat(agreed.problem()).isEmpty();
+    }
+
+    @Test
     void norAreTwoFastClocksOfFiveWhileTwoVotersAreDown() {
         agreed.observeTick(START_MS - 2_000);
         for (; elapsedMs <= 700_000; elapsedMs += 1_000) {
