@@ -66,6 +66,22 @@ class LeaseTest {
     }
 
     @Test
+    void repeatingThatWordDoesNotPutTheEndOff() {
+        Scene scene = new Scene(1, COUNT);
+        giveAndCrash(scene, 0, 20);
+        scene.world.runFor(70_000);
+
+        for (int word = 0; word < 3; word++) {
+            scene.await(scene.node(0).acceptLoss());
+            scene.world.runFor(10_000);
+        }
+
+        assertThat(map(scene, 0).forks())
+                .isNotEmpty()
+                .allMatch(fork -> map(scene, 0).isFinished(fork.shard()));
+    }
+
+    @Test
     void andIsTriedAgainIfItIsNot() {
         Scene scene = new Scene(1, COUNT);
         ResultLine.Window given = giveAndCrash(scene, 0, 20);

@@ -28,6 +28,8 @@ final class StuckForks {
         long lastedMs;
         /** Since when it has been stuck with no live query, which the status has told. */
         long toldAt = Long.MAX_VALUE;
+        /** Of the first consent since then, so that a repeat does not begin the last chance again. */
+        long acceptedAt = Long.MAX_VALUE;
 
         Standstill(long through, long floor) {
             this.through = through;
@@ -71,8 +73,7 @@ final class StuckForks {
     /** Whether an operator has accepted a loss since the status named the fork, and that has not got it moving. */
     boolean isGivenUp(ShardId fork) {
         Standstill standstill = standstills.get(fork);
-        long acceptedAt = view.losses().acceptedAt();
-        return standstill != null && standstill.toldAt < acceptedAt && acceptedAt <= view.time() - LAST_CHANCE_MS;
+        return standstill != null && standstill.acceptedAt <= view.time() - LAST_CHANCE_MS;
     }
 
     /** A replica that is silent may have the windows, or the room to make them. */
@@ -97,6 +98,10 @@ final class StuckForks {
         standstill.lastedMs += gapMs;
         if (standstill.lastedMs >= STUCK_AFTER_MS && lastPlace <= view.time()) {
             standstill.toldAt = Math.min(standstill.toldAt, view.time());
+        }
+        if (standstill.toldAt < view.losses().acceptedAt()) {
+            standstill.acceptedAt =
+                    Math.min(standstill.acceptedAt, view.losses().acceptedAt());
         }
         return standstill;
     }

@@ -68,11 +68,11 @@ final class Culprits {
     List<String> adviceOnStuck(List<ShardId> forks) {
         return forks.stream()
                 .limit(MOST_PROBLEMS)
-                .map(
-                        fork -> "No replica of shard " + fork + " has got any further for a minute. Its queries: "
-                                + namesOf(view.shardMap().queriesOf(fork).stream())
-                                + ". If their logs say that memory or disk is short, give the nodes more. Or drop any of those queries that is"
-                                + " live, and then run 'millrace accept-loss' to go on without their last windows, which may have been delivered.")
+                .map(fork -> "No replica of shard " + fork + " has got any further for a minute. Its queries: "
+                        + namesOf(view.shardMap().queriesOf(fork).stream())
+                        + ". If their logs say that memory or disk is short, give the nodes more. Or drop any of those queries that is"
+                        + " live, and then run 'millrace accept-loss' to go on without their last windows, which may have been delivered."
+                        + " The shard then ends in 20 s.")
                 .toList();
     }
 
