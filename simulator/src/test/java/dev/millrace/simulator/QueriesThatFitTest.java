@@ -70,7 +70,7 @@ final class QueriesThatFitTest {
         assertThat(status(scene).stoppedQueries()).isEmpty();
     }
 
-    @KnownBug(value = "H20", shows = "stopped after the orders")
+    
     @Test
     void norDoesItStopAnotherQuery() {
         Scene scene = new Scene(
@@ -87,11 +87,13 @@ final class QueriesThatFitTest {
         scene.world.runFor(10_000);
         assertThat(status(scene).stoppedQueries()).as("before the orders").isEmpty();
 
-        IntStream.range(0, 5).forEach(n -> scene.sql(0, "ACKNOWLEDGE ALARM a" + n));
+        long usedBytes = room.usedBytes();
+ IntStream.range(0, 5).forEach(n -> scene.sql(0, "ACKNOWLEDGE ALARM a" + n));
         scene.world.runFor(20_000);
         assertThat(status(scene).stoppedQueries())
                 .as("stopped after the orders")
                 .isEmpty();
+ assertThat(room.usedBytes()).isLessThan(usedBytes + usedBytes / 100);
     }
 
     private static void loadEachTick(Scene scene, long durationMs) {

@@ -1,5 +1,7 @@
 package dev.millrace.engine.alarm;
 
+import java.util.TreeSet;
+import java.util.Set;
 import dev.millrace.engine.RaisedNow;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.RuleChange;
@@ -20,38 +22,11 @@ import java.util.stream.IntStream;
 
 /** What operators have done to one alarm's keys. It changes no result, but for the keys that they clear. */
 public final class Handling {
-    private static final long NONE = 0;
-    private static final int BYTES_BESIDE_A_KEY = 130;
-
-    /** A shelf outlasts the raise with this {@code at}. The rest is about that raise alone. */
-    private record Note(long raisedAt, long acknowledgedAt, long shelvedUntil, boolean clears) {
-        Note about(long otherRaisedAt) {
-            return otherRaisedAt == raisedAt ? this : new Note(otherRaisedAt, NONE, shelvedUntil, false);
-        }
-
-        Note after(AlarmAction action, long time) {
-            return switch (action.kind()) {
-                case ACKNOWLEDGE ->
-                    new Note(raisedAt, acknowledgedAt == NONE ? time : acknowledgedAt, shelvedUntil, clears);
-                case SHELVE ->
-                    new Note(raisedAt, acknowledgedAt, action.forMs() == 0 ? NONE : time + action.forMs(), clears);
-                case CLEAR -> new Note(raisedAt, acknowledgedAt, shelvedUntil, true);
-            };
-        }
-
-        boolean saysAnythingAt(long time) {
-            return acknowledgedAt != NONE || shelvedUntil > time || clears;
-        }
-    }
-
-    private static final Note BLANK = new Note(Long.MIN_VALUE, NONE, NONE, false);
-
     private final KeyFormat keys;
     private final int columnCount;
     private final Judge judge;
     private final ColumnBatch keyRow;
-    private final Map<Key, Note> notes = new TreeMap<>();
-    private long bytes;
+    private Notes notes = new Notes();
     private boolean clearsAny;
 
     Handling(KeyFormat keys, int columnCount, Judge judge) {
@@ -62,7 +37,7 @@ public final class Handling {
     }
 
     public long retainedBytes() {
-        return bytes;
+        return notes.retainedBytes();
     }
 
     public boolean clearsAny() {
@@ -74,14 +49,22 @@ public final class Handling {
         if (action.kind() == AlarmAction.Kind.SHELVE && time >= rules.time(Edition.EIGHTH)) {
             shortenShelves(action, time);
         }
-        Map<Key, Note> before = new TreeMap<>(notes);
-        notes.values().removeIf(note -> note.shelvedUntil <= time);
-        notes.replaceAll((key, note) -> note.about(BLANK.raisedAt));
+        Notes before = notes;
+        notes = new Notes();
+        before.forEach((key, note) -> {
+            if (note.shelvedUntil() > time) {
+                notes.put(key, note.about(Note.BLANK.raisedAt()));
+            }
+        });
         forEach(raised, (key, at) -> {
-            Note note = before.getOrDefault(key, BLANK).about(at);
+            Note note = before.get(key).about(at);
             boolean meets = judge.uncounted(() -> judge.find(action.keys(), keyRow) > 0);
             Note next = meets ? note.after(action, time) : note;
-            notes.compute(key, (same, old) -> next.saysAnythingAt(time) ? next : null);
+            if (next.saysAnythingAt(time)) {
+ notes.put(key, next);
+ } else {
+ notes.remove(key);
+ }
         });
         recount();
     }
@@ -102,41 +85,49 @@ public final class Handling {
 
     /** Two raises of a key may have one stamp, so from the eighth edition an acknowledgment also ends with its key's next change. */
     public void onChanges(Changes changes, RuleChange rules) {
-        if (!notes.isEmpty()) {
-            forEach(
-                    new RaisedNow(changes.count(), changes.rows()),
-                    (key, at) -> notes.computeIfPresent(
-                            key,
-                            (same, note) -> note.acknowledgedAt < rules.time(Edition.EIGHTH)
-                                    ? note
-                                    : new Note(note.raisedAt, NONE, note.shelvedUntil, note.clears)));
+        if (notes.retainedBytes() == 0) {
+            return;
         }
+        Set<Key> changed = new TreeSet<>();
+        forEach(new RaisedNow(changes.count(), changes.rows()), (key, at) -> changed.add(key));
+        for (Key key : changed) {
+            Note note = notes.get(key);
+            if (note.acknowledgedAt() != Note.NONE && note.acknowledgedAt() >= rules.time(Edition.EIGHTH)) {
+                notes.put(key, new Note(note.raisedAt(), Note.NONE, note.shelvedUntil(), note.clears()));
+            }
+        }
+        notes.pack();
     }
 
     /** A key that has cleared keeps its shelf. An order may end that early, but only a raised key is shelved for longer. */
     private void shortenShelves(AlarmAction action, long time) {
         for (Key key : shelvedPast(time + action.forMs())) {
             if (judge.uncounted(() -> judge.find(action.keys(), keys.decode(List.of(key))) > 0)) {
-                notes.computeIfPresent(key, (same, note) -> note.after(action, time));
+                notes.put(key, notes.get(key).after(action, time));
             }
         }
     }
 
     private List<Key> shelvedPast(long time) {
-        return notes.entrySet().stream()
-                .filter(note -> note.getValue().shelvedUntil > time)
-                .map(Map.Entry::getKey)
-                .toList();
+        List<Key> shelved = new ArrayList<>();
+        notes.forEach((key, note) -> {
+            if (note.shelvedUntil() > time) {
+                shelved.add(key);
+            }
+        });
+        return shelved;
     }
 
     /** Clears the keys that wait for it, unless a reading has done so first. Call it just before the close. */
     public void clear(Alarm alarm, long end) {
         forEach(alarm.raised(), (key, at) -> {
-            if (notes.getOrDefault(key, BLANK).about(at).clears) {
+            if (notes.get(key).about(at).clears()) {
                 alarm.clearByHand(Bytes.of(key.bytes), end);
             }
         });
-        notes.replaceAll((key, note) -> note.clears ? note.about(BLANK.raisedAt) : note);
+        Notes before = notes;
+        notes = new Notes();
+        before.forEach((key, note) -> notes.put(key, note.clears() ? note.about(Note.BLANK.raisedAt()) : note));
         recount();
     }
 
@@ -150,7 +141,7 @@ public final class Handling {
         forEach(
                 raised,
                 (key, at) ->
-                        cleared.set(row[0]++, notes.getOrDefault(key, BLANK).about(at).clears));
+                        cleared.set(row[0]++, notes.get(key).about(at).clears()));
         return raised.without(cleared, columnCount);
     }
 
@@ -158,9 +149,9 @@ public final class Handling {
     public RaisedNow addTo(RaisedNow raised) {
         ByteWriter values = new ByteWriter(0);
         forEach(raised, (key, at) -> {
-            Note note = notes.getOrDefault(key, BLANK).about(at);
-            put(note.acknowledgedAt, values);
-            put(note.shelvedUntil, values);
+            Note note = notes.get(key).about(at);
+            put(note.acknowledgedAt(), values);
+            put(note.shelvedUntil(), values);
         });
         return raised.withHandling(values.view());
     }
@@ -168,23 +159,23 @@ public final class Handling {
     /** See {@link dev.millrace.engine.Lookup.Shelved}. */
     public RaisedNow shelved() {
         ByteWriter rows = new ByteWriter(0);
-        int count = 0;
-        for (Map.Entry<Key, Note> note : notes.entrySet()) {
-            if (note.getValue().shelvedUntil != NONE) {
-                put(note.getValue().shelvedUntil, rows);
-                keys.writeValues(note.getKey().bytes, rows);
-                count++;
+        int[] count = {0};
+        notes.forEach((key, note) -> {
+            if (note.shelvedUntil() != Note.NONE) {
+                put(note.shelvedUntil(), rows);
+                keys.writeValues(key.bytes, rows);
+                count[0]++;
             }
-        }
-        return new RaisedNow(count, rows.view());
+        });
+        return new RaisedNow(count[0], rows.view());
     }
 
     public void write(ByteWriter out) {
         notes.forEach((key, note) -> out.putBytes(Bytes.of(key.bytes))
-                .putSigned(note.raisedAt)
-                .putSigned(note.acknowledgedAt)
-                .putSigned(note.shelvedUntil)
-                .putByte(note.clears ? 1 : 0));
+                .putSigned(note.raisedAt())
+                .putSigned(note.acknowledgedAt())
+                .putSigned(note.shelvedUntil())
+                .putByte(note.clears() ? 1 : 0));
     }
 
     public void read(ByteReader in) {
@@ -197,10 +188,8 @@ public final class Handling {
     }
 
     private void recount() {
-        bytes = notes.keySet().stream()
-                .mapToLong(key -> key.bytes.length + BYTES_BESIDE_A_KEY)
-                .sum();
-        clearsAny = notes.values().stream().anyMatch(Note::clears);
+        clearsAny = false;
+ notes.forEach((key, note) -> clearsAny |= note.clears());
     }
 
     /** Gives each row's key and {@code at}, with the key's values in {@link #keyRow}. */
@@ -220,10 +209,11 @@ public final class Handling {
             }
             action.accept(new Key(keys.encode(keyRow, 0).toArray()), at);
         }
+        notes.pack();
     }
 
     private static void put(long time, ByteWriter out) {
-        if (time == NONE) {
+        if (time == Note.NONE) {
             out.putByte(ResultValues.NULL);
         } else {
             out.putByte(ResultValues.INTEGER).putSigned(time);

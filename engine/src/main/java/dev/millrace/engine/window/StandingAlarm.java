@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** An alarm, or a sequence, as its shard follows it. */
 final class StandingAlarm {
+    /** A key's own size allows for a note of this part of it, so that an order to every key takes no room from other queries. */
+    private static final int KEY_BYTES_FOR_A_NOTE_BYTE = 8;
+
     final StandingQuery query;
     final RegisteredQuery registered;
     final Readings readings;
@@ -89,12 +92,16 @@ final class StandingAlarm {
 
     /** Operators' notes, as far as they take no more than the keys. Anyone who may define can add them, so they must not take the alarm past a limit. */
     long exemptBytes() {
-        return handling == null ? 0 : Math.min(handling.retainedBytes(), keys.retainedBytes());
+        return handling == null ? 0 : Math.min(noteBytes(), keys.retainedBytes());
     }
 
     long retainedBytes() {
         return keys.retainedBytes()
-                + (handling == null ? 0 : handling.retainedBytes())
+                + noteBytes()
                 + (filter == null ? 0 : filter.retainedBytes());
+    }
+
+    private long noteBytes() {
+        return handling == null ? 0 : Math.max(0, handling.retainedBytes() - keys.retainedBytes() / KEY_BYTES_FOR_A_NOTE_BYTE);
     }
 }
