@@ -15,4 +15,8 @@ import java.util.function.LongSupplier;
 public record FoldLimits(long bytes, boolean boundsWork, long rows, LongSupplier cpuNanos, BooleanSupplier cancelled) {
     public static final LongSupplier UNTIMED = () -> 0;
     public static final FoldLimits NONE = new FoldLimits(Long.MAX_VALUE / 4, false, 0, UNTIMED, () -> false);
+
+ public boolean isTimed() {
+ return boundsWork && !cpuNanos.equals(UNTIMED);
+ }
 }

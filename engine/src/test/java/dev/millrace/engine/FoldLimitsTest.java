@@ -93,17 +93,32 @@ class FoldLimitsTest {
         assertThat(blamed(overflowOf(Lane.WHOLE_SECONDS, meters(600_000)))).isEmpty();
     }
 
-    @KnownBug(value = "H21", shows = "an overflow for the costly fold")
     @Test
     void oneFoldThatNeedsMoreThanACoreIsBlamed() {
-        graph.limitTo(new FoldLimits(LIMIT, true, 2000, FoldLimits.UNTIMED, () -> false));
-        add("SELECT SUM(" + joined(50, " + ", i -> "POWER(x + k, 1." + i + ")") + ")" + SECOND + "GROUP BY window_end");
+        add("SELECT SUM(x)" + SECOND + "GROUP BY window_end");
+        long costly = add("SELECT SUM(" + joined(50, " + ", i -> "POWER(x + k, 1." + i + ")") + ")" + SECOND + "GROUP BY window_end");
 
-        assertThat(IntStream.range(0, 200)
-                        .anyMatch(
-                                batch -> fold(Lane.WHOLE_SECONDS, meters(2000)).overflow() != null))
+        assertThat(overflowsWithABatchEvery(100)).as("while the core has time to spare").isEmpty();
+        assertThat(overflowsWithABatchEvery(5))
                 .as("an overflow for the costly fold")
-                .isTrue();
+                .isNotEmpty()
+                .allMatch(overflow -> blamed(overflow).equals(List.of(costly)));
+    }
+
+    @Test
+    void cheapOnesThatNeedAsMuchTogetherAreNot() {
+        addCheapFolds();
+
+        assertThat(overflowsWithABatchEvery(1)).isEmpty();
+        assertThat(graph.work()).isGreaterThan(600_000_000);
+    }
+
+    private List<Overflow> overflowsWithABatchEvery(long gapMs) {
+        graph.limitTo(new FoldLimits(LIMIT, true, 2000, graph::work, () -> false));
+        return IntStream.range(0, 200)
+                .mapToObj(n -> fold(Lane.WHOLE_SECONDS, batch(NOW + n * gapMs, 2000, FoldLimitsTest::meter)))
+                .flatMap(fold -> Stream.ofNullable(fold.overflow()))
+                .toList();
     }
 
     @Test

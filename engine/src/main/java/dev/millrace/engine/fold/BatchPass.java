@@ -46,7 +46,8 @@ final class BatchPass implements MegaGraph.Pass {
                 work.rowsRead = 0;
                 nextBlock = streams.next().begin(batch, tables, into, work);
             } else {
-                return end();
+ work.overwork.onBatchDone();
+ return end();
             }
         }
         return false;

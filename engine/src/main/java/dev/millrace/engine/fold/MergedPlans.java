@@ -245,7 +245,8 @@ public final class MergedPlans implements MegaGraph {
     void giveUp(List<OpenFold> open, long acceptedAt, long rowsRead, Supplier<List<Blame.Share>> costly) {
         Overflow.Cause cause = Overflow.Cause.CANCELLED;
         List<Blame.Share> blamed = List.of();
-        boolean cancelled = work.limits.cancelled().getAsBoolean();
+        List<Blame.Share> strainers = work.overwork.takeStrainers();
+ boolean cancelled = work.limits.cancelled().getAsBoolean();
         if (!cancelled && (rowsRead == 0 || work.effort.roomBytes() < 0)) {
             Blame bytes = new Blame();
             open.forEach(fold -> fold.blameBytes(bytes));
@@ -253,6 +254,7 @@ public final class MergedPlans implements MegaGraph {
             blamed = bytes.beyond(0);
         } else if (!cancelled && !work.effort.isSpent()) {
             cause = Overflow.Cause.TIME;
+ blamed = strainers;
         } else if (!cancelled) {
             cause = Overflow.Cause.WORK;
             work.overwork.spareTheCheap(work.overwork.workForARow(), Math.max(rowsRead, work.limits.rows()));

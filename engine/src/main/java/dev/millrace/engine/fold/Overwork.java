@@ -1,5 +1,6 @@
 package dev.millrace.engine.fold;
 
+import java.util.List;
 import dev.millrace.engine.FoldLimits;
 import dev.millrace.engine.expression.Effort;
 
@@ -27,6 +28,7 @@ final class Overwork {
     final Blame blame = new Blame();
 
     private final Effort effort;
+ private final Strain strain = new Strain();
     private FoldLimits limits = FoldLimits.NONE;
     private long indexingNanos;
 
@@ -35,9 +37,12 @@ final class Overwork {
 
     // Of the batch in hand.
     private long beganNanos;
-    private long beganWork;
+    private long beganCpuNanos;
+ private long beganWork;
     private boolean isBroad;
     private boolean hasTraced;
+ private boolean isSampled;
+ private List<Blame.Share> strainers = List.of();
 
     // Of the block in hand.
     private long blockBeganWork;
@@ -54,15 +59,34 @@ final class Overwork {
 
     void onBatch(FoldLimits newLimits, long acceptedAt) {
         limits = newLimits;
-        beganNanos = limits.cpuNanos().getAsLong() + indexingNanos;
+        beganCpuNanos = limits.cpuNanos().getAsLong();
+ beganNanos = beganCpuNanos + indexingNanos;
         beganWork = effort.work();
         isBroad = false;
         hasTraced = false;
         allowance.onBatch(acceptedAt, limits.rows());
+        strain.onBatch(acceptedAt);
+        if (!limits.isTimed()) {
+            strain.forget();
+        }
+        isSampled = strain.wantsSample();
         if (limits.boundsWork()) {
             // Inside a block there is no telling whose work it is, so that has to be far over.
             effort.abandonWhen(() -> hasTaken(2 * longestNanos()));
         }
+    }
+
+    /** For one that was not given up. */
+    void onBatchDone() {
+        strain.onBatchDone(effort.work() - beganWork, limits.cpuNanos().getAsLong() - beganCpuNanos);
+    }
+
+    /** Starts afresh, and gives the costly folds that have kept the thread busy, if the batch was given up for that. */
+    List<Blame.Share> takeStrainers() {
+        List<Blame.Share> taken = strainers;
+        strainers = List.of();
+        endSample();
+        return taken;
     }
 
     void onBlock(int rowCount) {
@@ -70,8 +94,8 @@ final class Overwork {
         blockRows = rowCount;
         indexingNanos -= indexingNanos * rowCount / (3 * ROWS_FOR_HALF_AN_INDEX / 2);
         allowance.onRows(rowCount);
-        allowance.enforce(limits.boundsWork(), wantsTrace);
-        if (!allowance.isInDebt()) {
+        allowance.enforce(limits.boundsWork(), wantsTrace || isSampled);
+ if (!allowance.isInDebt() && !strain.hasBegunSample()) {
             blame.clear();
         }
     }
@@ -81,9 +105,16 @@ final class Overwork {
         if (effort.isSpent() || effort.isAbandoned()) {
             return true;
         }
+        if (isSampled && allowance.isInDebt()) {
+            // The blame is then that of the debt, which has its own verdict.
+            endSample();
+        }
+        if (isSampled && strain.addToSample(effort.work() - blockBeganWork, blockRows) && findStrainers()) {
+            return true;
+        }
         boolean wasTraced = wantsTrace;
         if (effort.work() - beganWork <= WorkAllowance.MOST_FOR_A_BROAD_BATCH
-                && effort.isTraced()
+                && effort.isTraced() && (wasTraced || allowance.isInDebt())
                 && blame.isBroad(workForARow())) {
             isBroad = true;
             allowance.forgive();
@@ -115,6 +146,23 @@ final class Overwork {
                 <= (double) WorkAllowance.MOST_FOR_A_BROAD_BATCH * blame.total()) {
             blame.forgetBelow(least);
         }
+    }
+
+    /** Those that are costly for each row, if they did most of the sample's work. */
+    private boolean findStrainers() {
+        long least = WorkAllowance.COSTLY_FOR_A_ROW * strain.sampledRows();
+        boolean doMost = 2 * (blame.total() - blame.totalBelow(least)) > strain.sampledWork();
+        if (doMost) {
+            blame.forgetBelow(least);
+            strainers = blame.beyond(0);
+        }
+        endSample();
+        return doMost;
+    }
+
+    private void endSample() {
+        isSampled = false;
+        strain.forget();
     }
 
     private long longestNanos() {
