@@ -16,7 +16,7 @@ public record FoldLimits(long bytes, boolean boundsWork, long rows, LongSupplier
     public static final LongSupplier UNTIMED = () -> 0;
     public static final FoldLimits NONE = new FoldLimits(Long.MAX_VALUE / 4, false, 0, UNTIMED, () -> false);
 
- public boolean isTimed() {
- return boundsWork && !cpuNanos.equals(UNTIMED);
- }
+    public boolean isTimed() {
+        return boundsWork && !cpuNanos.equals(UNTIMED);
+    }
 }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.engine.table.Tables;
 import dev.millrace.records.wire.Bytes;
-import dev.millrace.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -96,9 +95,12 @@ class FoldLimitsTest {
     @Test
     void oneFoldThatNeedsMoreThanACoreIsBlamed() {
         add("SELECT SUM(x)" + SECOND + "GROUP BY window_end");
-        long costly = add("SELECT SUM(" + joined(50, " + ", i -> "POWER(x + k, 1." + i + ")") + ")" + SECOND + "GROUP BY window_end");
+        long costly = add("SELECT SUM(" + joined(50, " + ", i -> "POWER(x + k, 1." + i + ")") + ")" + SECOND
+                + "GROUP BY window_end");
 
-        assertThat(overflowsWithABatchEvery(100)).as("while the core has time to spare").isEmpty();
+        assertThat(overflowsWithABatchEvery(100))
+                .as("while the core has time to spare")
+                .isEmpty();
         assertThat(overflowsWithABatchEvery(5))
                 .as("an overflow for the costly fold")
                 .isNotEmpty()

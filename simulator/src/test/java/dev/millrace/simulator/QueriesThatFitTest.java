@@ -10,7 +10,6 @@ import dev.millrace.cluster.status.ClusterStatus;
 import dev.millrace.cluster.view.Catalog;
 import dev.millrace.simulator.fleet.Host;
 import dev.millrace.simulator.fleet.Shape;
-import dev.millrace.testkit.KnownBug;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -70,7 +69,6 @@ final class QueriesThatFitTest {
         assertThat(status(scene).stoppedQueries()).isEmpty();
     }
 
-    
     @Test
     void norDoesItStopAnotherQuery() {
         Scene scene = new Scene(
@@ -88,12 +86,12 @@ final class QueriesThatFitTest {
         assertThat(status(scene).stoppedQueries()).as("before the orders").isEmpty();
 
         long usedBytes = room.usedBytes();
- IntStream.range(0, 5).forEach(n -> scene.sql(0, "ACKNOWLEDGE ALARM a" + n));
+        IntStream.range(0, 5).forEach(n -> scene.sql(0, "ACKNOWLEDGE ALARM a" + n));
         scene.world.runFor(20_000);
         assertThat(status(scene).stoppedQueries())
                 .as("stopped after the orders")
                 .isEmpty();
- assertThat(room.usedBytes()).isLessThan(usedBytes + usedBytes / 100);
+        assertThat(room.usedBytes()).isLessThan(usedBytes + usedBytes / 100);
     }
 
     private static void loadEachTick(Scene scene, long durationMs) {

@@ -14,6 +14,7 @@ import dev.millrace.cluster.view.ClockDoubt;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.Submission;
+import dev.millrace.engine.time.Edition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -34,6 +35,7 @@ public final class Controllers implements Control {
     private final Reports reports;
     private final SilenceWatch silenceWatch;
     private final Doubts doubts;
+    private final HoldMemory holdMemory;
     private final Housekeeping housekeeping;
     private final TickPace pace;
     private final NodeHealth health;
@@ -55,6 +57,7 @@ public final class Controllers implements Control {
         reports = new Reports(clock);
         doubts = new Doubts(clock, view, messenger::isRefusedBy);
         silenceWatch = new SilenceWatch(view, reports, messenger::isRefusedBy, messenger::silenceMs, doubts::isClear);
+        holdMemory = new HoldMemory(view, reports);
         backups = new Backups(clock);
         housekeeping = new Housekeeping(view, reports, new CutHolds(clock, messenger, backups));
         pace = new TickPace(view, reports);
@@ -126,6 +129,9 @@ public final class Controllers implements Control {
         Consumer<Change> make = change -> decisions.add(new Decision.Make(change));
         housekeeping.review(raft.voters(), decisions::add);
         reviewJumps(decisions);
+        if (view.follows(Edition.EIGHTH)) {
+            holdMemory.review(decisions::add);
+        }
         pace.review(make);
 
         health.review(make);

@@ -87,7 +87,12 @@ public final class MemoryAccount {
 
     /** What a fork may always hold once it cannot be split. */
     public long oversizedStateBytes() {
-        return Math.min(LARGEST_INDIVISIBLE_STATE_BYTES, 2 * indivisibleStateBytes());
+        return oversizedStateBytes(stateLimit);
+    }
+
+    /** As the other, on a node that has so much for all its state. */
+    public static long oversizedStateBytes(long stateLimit) {
+        return Math.min(LARGEST_INDIVISIBLE_STATE_BYTES, 2 * (stateLimit / INDIVISIBLE_STATES_IN_LIMIT));
     }
 
     /**

@@ -33,7 +33,8 @@ public sealed interface Decision
                 Decision.Doubt,
                 Decision.ClocksSeemFast,
                 Decision.Vetted,
-                Decision.WithdrawMove {
+                Decision.WithdrawMove,
+                Decision.CutHold {
     /** Only release 0.1.0 admitted a {@code reservist}. */
     record Admit(String address, String rack, long startId, boolean reservist) implements Decision {}
 
@@ -95,6 +96,9 @@ public sealed interface Decision
 
     /** The cluster's time makes this stream's rows late: it has jumped ahead of them, or doubts a step that they have made. */
     record ClocksSeemFast(int streamId) implements Decision {}
+
+    /** From the eighth edition. The windows that this stream's hold keeps open are about to outgrow their room. */
+    record CutHold(int streamId) implements Decision {}
 
     /** Stops a query where its shard did, or just after this tick if that is earlier. */
     record StopQuery(QueryStop stop) implements Decision {}

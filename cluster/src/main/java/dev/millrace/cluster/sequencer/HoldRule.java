@@ -23,7 +23,7 @@ import java.util.stream.Collectors;
 
 /**
  * Keeps the cluster's own delays from making rows late. Each sign that rows are held up stops their stream's clock until
- * retries have had time to land, and so does each producer that is still {@linkplain SteadyProducers awaited}. A spell that outlasts the bound lets the clock go, and marks the windows instead. Windows on
+ * retries have had time to land, and so does each producer that is still {@linkplain SteadyProducers awaited}. A spell that outlasts the bound, or the room for its windows, lets the clock go, and marks the windows instead. Windows on
  * {@code accepted_at} have no clock to stop, so a stall marks them, back to the last that was sealed and for as long again.
  */
 public final class HoldRule {
@@ -53,6 +53,14 @@ public final class HoldRule {
     /** Comes before the tick with this time judges any row, while the view still has the time of the one before. */
     void apply(Proposal proposal, long time) {
         boolean isThird = follows(Edition.THIRD, proposal);
+        for (Decision decision : proposal.decisions()) {
+            if (decision instanceof Decision.CutHold cut && isLive(cut.streamId())) {
+                cut(view.catalog().stream(cut.streamId()));
+            }
+        }
+        if (Lane.WHOLE_SECONDS.epochEnd(time) > Lane.WHOLE_SECONDS.epochEnd(view.time())) {
+            view.catalog().liveStreams().forEach(stream -> holdOn(stream, time));
+        }
         for (Decision decision : proposal.decisions()) {
             if (decision instanceof Decision.AllHeldUp all) {
                 view.catalog().liveStreams().stream()
@@ -300,14 +308,43 @@ public final class HoldRule {
         }
         boolean holding = holds.lastUntil() > before;
         boolean marking = spells.markedBefore() > before;
-        if (until > holds.lastUntil() && (holding ? before - from <= BOUND_MS : !marking)) {
-            make.accept(new Change.WatermarkHeld(stream.id(), new Holds.Hold(from, until)));
+        boolean isCut = holding && spells.isHoldCut() && until > spells.heldUntil();
+        if (until > spells.heldUntil() && (holding ? before - from <= BOUND_MS && !isCut : !marking)) {
+            long step = view.follows(Edition.EIGHTH) ? Math.min(until, Lane.WHOLE_SECONDS.epochEnd(time)) : until;
+            if (step > holds.lastUntil()) {
+                make.accept(new Change.WatermarkHeld(stream.id(), new Holds.Hold(from, step)));
+            }
+            if (step < until) {
+                make.accept(new Change.HoldOwed(stream.id(), until, false));
+            }
         } else if (isThird && time - before > BOUND_MS && time > holds.lastUntil()) {
             // The windows that end in a long stall then close together, and are told as one loss.
             make.accept(new Change.WatermarkHeld(stream.id(), new Holds.Hold(from, Lane.WHOLE_SECONDS.epochEnd(time))));
         }
-        if (pastBound || marking || time - from > BOUND_MS) {
+        if (pastBound || marking || isCut || time - from > BOUND_MS) {
             mark(stream, from, until, isThird);
+        }
+    }
+
+    /** Takes the next step of a hold that has further to go. */
+    private void holdOn(StreamInfo stream, long time) {
+        Spells spells = view.spells(stream.id());
+        long step = Math.min(spells.heldUntil(), Lane.WHOLE_SECONDS.epochEnd(time));
+        if (step > spells.holds().lastUntil()) {
+            make.accept(new Change.WatermarkHeld(
+                    stream.id(), new Holds.Hold(spells.holds().clockAt(view.time()), step)));
+        }
+    }
+
+    /** The hold ends with its present step, and the rest of it is marked instead. */
+    private void cut(StreamInfo stream) {
+        Spells spells = view.spells(stream.id());
+        long end = spells.holds().lastUntil();
+        if (end > view.time()) {
+            if (spells.heldUntil() > end) {
+                mark(stream, spells.holds().clockAt(view.time()), spells.heldUntil(), true);
+            }
+            make.accept(new Change.HoldOwed(stream.id(), end, true));
         }
     }
 

@@ -598,6 +598,7 @@ public final class SequencerState {
         cases.ignore(Decision.OutOfStep.class);
         cases.ignore(Decision.Doubt.class);
         cases.ignore(Decision.ClocksSeemFast.class);
+        cases.ignore(Decision.CutHold.class);
         cases.ignore(Decision.AllHeldUp.class);
     }
 

@@ -71,6 +71,12 @@ public record Accounts(
         return index < memoryUsed.length && memoryUsed[index] > memoryLimits[index] / 2;
     }
 
+    public long stateBesideWindows() {
+        return memoryUsed.length < USES.size()
+                ? 0
+                : memoryUsed[USES.indexOf(MemoryUse.CATALOG)] + memoryUsed[USES.indexOf(MemoryUse.TABLES)];
+    }
+
     public List<Share> memory() {
         return IntStream.range(0, memoryUsed.length)
                 .mapToObj(use ->

@@ -105,7 +105,8 @@ public sealed interface Change
                 Change.SinkNoted,
                 Change.SourceLost,
                 Change.WatermarksAtLosses,
-                Change.StartDoubted {
+                Change.StartDoubted,
+                Change.HoldOwed {
     /** Up to the tick with this time, the log is judged by the edition before. In a new cluster that is the first tick. */
     interface NewRules {
         Edition edition();
@@ -236,6 +237,13 @@ public sealed interface Change
 
     /** Begins or lengthens a hold of the stream's clock. It comes before the tick's batches are judged. */
     record WatermarkHeld(int streamId, Holds.Hold hold) implements Change {}
+
+    /**
+     * From the eighth edition a hold is lengthened a second at a time, since shards cannot take one back. It is to go on until this time.
+     *
+     * @param isCut there is no room for more of it, so nothing lengthens it any further
+     */
+    record HoldOwed(int streamId, long until, boolean isCut) implements Change {}
 
     /**
      * Rows are held up, and no clock waits for them. So the stream's windows on measured time that are open at {@code time} and start

@@ -21,6 +21,7 @@ public final class Spells {
     private final Holds marks = new Holds();
     private final Holds timerMarks = new Holds();
     private @Nullable Gap lastDelay;
+    private Change.@Nullable HoldOwed owed;
     private long onTimeAt;
     private Lateness lateness = Lateness.NONE;
 
@@ -30,6 +31,16 @@ public final class Spells {
     /** To be read only. */
     public Holds holds() {
         return holds;
+    }
+
+    /** Where the newest hold will end, unless it is lengthened or cut. */
+    public long heldUntil() {
+        return Math.max(holds.lastUntil(), owed == null ? 0 : owed.until());
+    }
+
+    /** Whether the newest hold was cut short. */
+    public boolean isHoldCut() {
+        return owed != null && owed.isCut() && owed.until() == holds.lastUntil();
     }
 
     /** The stretches of {@link Change.WindowsMarked} and {@link Change.TimersMarked}. */
@@ -90,6 +101,10 @@ public final class Spells {
         return onTimeAt;
     }
 
+    void apply(Change.HoldOwed change) {
+        owed = change;
+    }
+
     void apply(Change.RowOnTime row) {
         onTimeAt = row.time();
     }
@@ -129,6 +144,9 @@ public final class Spells {
         timerMarks.all().forEach(spell -> changes.add(new Change.TimersMarked(streamId, spell)));
         if (lastDelay != null) {
             changes.add(new Change.RowsDelayed(streamId, lastDelay));
+        }
+        if (owed != null) {
+            changes.add(owed);
         }
         if (onTimeAt > 0) {
             changes.add(new Change.RowOnTime(streamId, onTimeAt));

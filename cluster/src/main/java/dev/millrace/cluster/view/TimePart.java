@@ -61,6 +61,7 @@ final class TimePart implements ViewPart {
         changes.on(
                 Change.LatenessChanged.class,
                 changed -> spellsOf(changed.streamId()).apply(changed));
+        changes.on(Change.HoldOwed.class, owed -> spellsOf(owed.streamId()).apply(owed));
         changes.on(Change.MoveHeldBack.class, move -> spellsOf(move.streamId()).apply(move));
         changes.ignore(Change.ProducersBehind.class);
     }

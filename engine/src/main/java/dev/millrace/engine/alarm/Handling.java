@@ -1,7 +1,5 @@
 package dev.millrace.engine.alarm;
 
-import java.util.TreeSet;
-import java.util.Set;
 import dev.millrace.engine.RaisedNow;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.RuleChange;
@@ -14,9 +12,9 @@ import dev.millrace.sql.plan.AlarmAction;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 
@@ -61,10 +59,10 @@ public final class Handling {
             boolean meets = judge.uncounted(() -> judge.find(action.keys(), keyRow) > 0);
             Note next = meets ? note.after(action, time) : note;
             if (next.saysAnythingAt(time)) {
- notes.put(key, next);
- } else {
- notes.remove(key);
- }
+                notes.put(key, next);
+            } else {
+                notes.remove(key);
+            }
         });
         recount();
     }
@@ -140,8 +138,7 @@ public final class Handling {
         int[] row = {0};
         forEach(
                 raised,
-                (key, at) ->
-                        cleared.set(row[0]++, notes.get(key).about(at).clears()));
+                (key, at) -> cleared.set(row[0]++, notes.get(key).about(at).clears()));
         return raised.without(cleared, columnCount);
     }
 
@@ -189,7 +186,7 @@ public final class Handling {
 
     private void recount() {
         clearsAny = false;
- notes.forEach((key, note) -> clearsAny |= note.clears());
+        notes.forEach((key, note) -> clearsAny |= note.clears());
     }
 
     /** Gives each row's key and {@code at}, with the key's values in {@link #keyRow}. */

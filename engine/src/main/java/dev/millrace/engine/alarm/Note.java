@@ -13,8 +13,10 @@ record Note(long raisedAt, long acknowledgedAt, long shelvedUntil, boolean clear
 
     Note after(AlarmAction action, long time) {
         return switch (action.kind()) {
-            case ACKNOWLEDGE -> new Note(raisedAt, acknowledgedAt == NONE ? time : acknowledgedAt, shelvedUntil, clears);
-            case SHELVE -> new Note(raisedAt, acknowledgedAt, action.forMs() == 0 ? NONE : time + action.forMs(), clears);
+            case ACKNOWLEDGE ->
+                new Note(raisedAt, acknowledgedAt == NONE ? time : acknowledgedAt, shelvedUntil, clears);
+            case SHELVE ->
+                new Note(raisedAt, acknowledgedAt, action.forMs() == 0 ? NONE : time + action.forMs(), clears);
             case CLEAR -> new Note(raisedAt, acknowledgedAt, shelvedUntil, true);
         };
     }

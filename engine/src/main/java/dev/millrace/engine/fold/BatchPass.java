@@ -46,8 +46,8 @@ final class BatchPass implements MegaGraph.Pass {
                 work.rowsRead = 0;
                 nextBlock = streams.next().begin(batch, tables, into, work);
             } else {
- work.overwork.onBatchDone();
- return end();
+                work.overwork.onBatchDone();
+                return end();
             }
         }
         return false;

@@ -246,7 +246,7 @@ public final class MergedPlans implements MegaGraph {
         Overflow.Cause cause = Overflow.Cause.CANCELLED;
         List<Blame.Share> blamed = List.of();
         List<Blame.Share> strainers = work.overwork.takeStrainers();
- boolean cancelled = work.limits.cancelled().getAsBoolean();
+        boolean cancelled = work.limits.cancelled().getAsBoolean();
         if (!cancelled && (rowsRead == 0 || work.effort.roomBytes() < 0)) {
             Blame bytes = new Blame();
             open.forEach(fold -> fold.blameBytes(bytes));
@@ -254,7 +254,7 @@ public final class MergedPlans implements MegaGraph {
             blamed = bytes.beyond(0);
         } else if (!cancelled && !work.effort.isSpent()) {
             cause = Overflow.Cause.TIME;
- blamed = strainers;
+            blamed = strainers;
         } else if (!cancelled) {
             cause = Overflow.Cause.WORK;
             work.overwork.spareTheCheap(work.overwork.workForARow(), Math.max(rowsRead, work.limits.rows()));

@@ -1,8 +1,8 @@
 package dev.millrace.engine.fold;
 
-import java.util.List;
 import dev.millrace.engine.FoldLimits;
 import dev.millrace.engine.expression.Effort;
+import java.util.List;
 
 /**
  * Decides when a batch is given up for its work, so that some folds can be split off. Before it does, it traces a block of rows. If the work
@@ -28,7 +28,7 @@ final class Overwork {
     final Blame blame = new Blame();
 
     private final Effort effort;
- private final Strain strain = new Strain();
+    private final Strain strain = new Strain();
     private FoldLimits limits = FoldLimits.NONE;
     private long indexingNanos;
 
@@ -38,11 +38,11 @@ final class Overwork {
     // Of the batch in hand.
     private long beganNanos;
     private long beganCpuNanos;
- private long beganWork;
+    private long beganWork;
     private boolean isBroad;
     private boolean hasTraced;
- private boolean isSampled;
- private List<Blame.Share> strainers = List.of();
+    private boolean isSampled;
+    private List<Blame.Share> strainers = List.of();
 
     // Of the block in hand.
     private long blockBeganWork;
@@ -60,7 +60,7 @@ final class Overwork {
     void onBatch(FoldLimits newLimits, long acceptedAt) {
         limits = newLimits;
         beganCpuNanos = limits.cpuNanos().getAsLong();
- beganNanos = beganCpuNanos + indexingNanos;
+        beganNanos = beganCpuNanos + indexingNanos;
         beganWork = effort.work();
         isBroad = false;
         hasTraced = false;
@@ -95,7 +95,7 @@ final class Overwork {
         indexingNanos -= indexingNanos * rowCount / (3 * ROWS_FOR_HALF_AN_INDEX / 2);
         allowance.onRows(rowCount);
         allowance.enforce(limits.boundsWork(), wantsTrace || isSampled);
- if (!allowance.isInDebt() && !strain.hasBegunSample()) {
+        if (!allowance.isInDebt() && !strain.hasBegunSample()) {
             blame.clear();
         }
     }
@@ -114,7 +114,8 @@ final class Overwork {
         }
         boolean wasTraced = wantsTrace;
         if (effort.work() - beganWork <= WorkAllowance.MOST_FOR_A_BROAD_BATCH
-                && effort.isTraced() && (wasTraced || allowance.isInDebt())
+                && effort.isTraced()
+                && (wasTraced || allowance.isInDebt())
                 && blame.isBroad(workForARow())) {
             isBroad = true;
             allowance.forgive();

@@ -48,12 +48,12 @@ final class Strain {
     }
 
     long sampledWork() {
- return sampledWork;
- }
+        return sampledWork;
+    }
 
- long sampledRows() {
- return sampledRows;
- }
+    long sampledRows() {
+        return sampledRows;
+    }
 
     void forget() {
         elapsedMs = busyNanos = sampledWork = sampledRows = 0;

@@ -96,12 +96,12 @@ final class StandingAlarm {
     }
 
     long retainedBytes() {
-        return keys.retainedBytes()
-                + noteBytes()
-                + (filter == null ? 0 : filter.retainedBytes());
+        return keys.retainedBytes() + noteBytes() + (filter == null ? 0 : filter.retainedBytes());
     }
 
     private long noteBytes() {
-        return handling == null ? 0 : Math.max(0, handling.retainedBytes() - keys.retainedBytes() / KEY_BYTES_FOR_A_NOTE_BYTE);
+        return handling == null
+                ? 0
+                : Math.max(0, handling.retainedBytes() - keys.retainedBytes() / KEY_BYTES_FOR_A_NOTE_BYTE);
     }
 }

@@ -21,7 +21,8 @@ class NotesTest {
     void theyBehaveAsASortedMap() {
         Map<Key, Note> expected = new TreeMap<>();
         for (int step = 0; step < 30_000; step++) {
-            Key key = new Key(Integer.toString(random.nextInt(3000), 3).substring(1).getBytes(StandardCharsets.UTF_8));
+            Key key = new Key(
+                    Integer.toString(random.nextInt(3000), 3).substring(1).getBytes(StandardCharsets.UTF_8));
             assertThat(notes.get(key)).isEqualTo(expected.getOrDefault(key, Note.BLANK));
             if (random.nextInt(4) == 0) {
                 notes.remove(key);
@@ -41,7 +42,8 @@ class NotesTest {
     @Test
     void anOrderToNumberedKeysTakesAFewBytesForEach() {
         for (long id = 0; id < 10_000; id++) {
-            Key key = new Key(ByteBuffer.allocate(Long.BYTES).putLong(id * 1_000_003).array());
+            Key key = new Key(
+                    ByteBuffer.allocate(Long.BYTES).putLong(id * 1_000_003).array());
             notes.put(key, new Note(NOW - random.nextInt(3_600_000), NOW, Note.NONE, false));
         }
 

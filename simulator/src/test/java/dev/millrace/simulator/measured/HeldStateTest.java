@@ -1,0 +1,90 @@
+package dev.millrace.simulator.measured;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.cluster.view.Spells;
+import dev.millrace.records.text.RecordFormat;
+import dev.millrace.records.wire.Bytes;
+import dev.millrace.simulator.fleet.Shape;
+import dev.millrace.simulator.world.Machine;
+import java.nio.charset.StandardCharsets;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** One node is silent, which holds the watermark, while every meter goes on reporting to another. */
+final class HeldStateTest {
+    private static final String SECONDS = "TUMBLE(s, ts, INTERVAL '1' SECOND)";
+    private static final String ALARM =
+            "CREATE ALARM sag ON " + SECONDS + " PER meter RAISE WHEN AVG(volts) < 207 FOR 3 SECONDS";
+
+    @Test
+    void theHoldEndsBeforeItStopsAnAlarm() {
+        assertCutShort(afterAPause(3500, ALARM));
+    }
+
+    @Test
+    void andBeforeItFillsTheRoom() {
+        assertCutShort(afterAPause(
+                500,
+                IntStream.range(0, 12)
+                        .mapToObj(n -> "CREATE QUERY q" + n + " AS SELECT meter, AVG(volts + " + n + ") AS x FROM "
+                                + SECONDS + " WHERE meter <> " + n + " GROUP BY window_end, meter HAVING x < 207")
+                        .collect(Collectors.joining(";"))));
+    }
+
+    @Test
+    void oneThatThereIsRoomForRunsItsCourse() {
+        Desk desk = afterAPause(200, ALARM);
+
+        assertThat(longestHoldMs(desk)).isGreaterThan(15_000);
+        assertThat(desk.view(0).spells(0).markedBefore()).isZero();
+    }
+
+    private static void assertCutShort(Desk desk) {
+        assertThat(desk.status().stoppedQueries()).as("stopped by a hold").isEmpty();
+        assertThat(longestHoldMs(desk)).isBetween(1_000L, 14_000L);
+        Spells spells = desk.view(0).spells(0);
+        long from = spells.holds().clockAt(spells.holds().lastUntil() - 1);
+        assertThat(spells.markedTimers().get(0).from())
+                .isLessThan(spells.holds().lastUntil());
+        assertThat(spells.markedBefore()).isGreaterThan(from + 15_000);
+    }
+
+    private static long longestHoldMs(Desk desk) {
+        return desk.view(0).spells(0).holds().all().stream()
+                .mapToLong(hold -> hold.until() - hold.from())
+                .max()
+                .orElse(0);
+    }
+
+    private static Desk afterAPause(int meters, String queries) {
+        Desk desk = new Desk(
+                Shape.ofNodes(3).withHeap(12 << 20),
+                "CREATE STREAM s (ts TIMESTAMP, meter BIGINT, volts DOUBLE,"
+                        + " WATERMARK FOR ts AS accepted_at - INTERVAL '2' SECOND);" + queries);
+        desk.world.every(1000, () -> {
+            String csv = IntStream.range(0, meters)
+                    .mapToObj(meter -> desk.now() + "," + meter + ",230.5\n")
+                    .collect(Collectors.joining("", "ts,meter,volts\n", ""));
+            Bytes body = Bytes.of(csv.getBytes(StandardCharsets.UTF_8));
+            desk.fleet.call(
+                    "ingest",
+                    desk.fleet.hosts().get(0),
+                    node -> node.ingest("s", RecordFormat.CSV, body, null),
+                    ack -> {},
+                    error -> {});
+        });
+        desk.world.runFor(20_000);
+        assertThat(desk.status().stoppedQueries())
+                .as("stopped while all was well")
+                .isEmpty();
+
+        Machine silent = desk.fleet.hosts().get(2).machine();
+        silent.pause();
+        desk.world.runFor(15_000);
+        silent.resume();
+        desk.world.runFor(15_000);
+        return desk;
+    }
+}
