@@ -47,7 +47,12 @@ public interface Cohorts {
     /** The stream that a running query reads, and by key, the streams that it or its subqueries read, as they were when it began. */
     record Inputs(Name stream, Map<String, Schema> schemas, Set<String> subqueryColumns) {}
 
-    /** Null unless it is an alarm that is running on a derived stream, or on one that has gained columns. */
+    /** Whether a cascade from any of these streams, tables or queries would take the running query. They are given by their keys. */
+    default boolean restsOnAny(Name query, Set<String> keys) {
+        return false;
+    }
+
+    /** Null unless it is running on a derived stream, or is an alarm whose stream may have gained columns. */
     default @Nullable Inputs inputsOfRunning(Name query) {
         return null;
     }

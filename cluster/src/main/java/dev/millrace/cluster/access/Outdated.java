@@ -43,15 +43,26 @@ public final class Outdated {
         Optional<String> reason = reasons.get(query.id());
         if (reason == null) {
             reason = Optional.empty();
-            for (QueryInfo input : query.registration().startsAt() < view.rulesChangedAt(Edition.EIGHTH)
-                    ? inputsOf(query)
-                    : List.<QueryInfo>of()) {
+            for (QueryInfo input : isOlder(query) ? inputsOf(query) : olderSubqueriesOf(query)) {
                 reason = reason.or(() -> reasonFor(query, input))
                         .or(() -> input.name().isInternal() ? reasonFor(input) : Optional.empty());
             }
             reasons.put(query.id(), reason);
         }
         return reason;
+    }
+
+    private boolean isOlder(QueryInfo query) {
+        return query.registration().startsAt() < view.rulesChangedAt(Edition.EIGHTH);
+    }
+
+    /** Those that a replacement has gone on with. */
+    private List<QueryInfo> olderSubqueriesOf(QueryInfo query) {
+        return query.registration().takesOver()
+                ? inputsOf(query).stream()
+                        .filter(input -> input.name().isInternal() && isOlder(input))
+                        .toList()
+                : List.of();
     }
 
     private Optional<String> reasonFor(QueryInfo query, QueryInfo input) {

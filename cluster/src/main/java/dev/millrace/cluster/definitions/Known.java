@@ -5,6 +5,7 @@ import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.engine.RegisteredQuery;
+import dev.millrace.engine.table.Joins;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.records.Name;
 import dev.millrace.records.Schema;
@@ -164,12 +165,33 @@ final class Known implements Cohorts {
     }
 
     @Override
+    public boolean restsOnAny(Name query, Set<String> keys) {
+        return restsOnAny(newestOf(query), keys, new HashSet<>());
+    }
+
+    private boolean restsOnAny(@Nullable QueryInfo reader, Set<String> keys, Set<Long> searched) {
+        if (reader == null || !searched.add(reader.id())) {
+            return false;
+        }
+        RegisteredQuery query = reader.registration();
+        return Stream.concat(
+                                Stream.ofNullable(keysById.get(query.streamId())),
+                                Joins.tablesOf(query.wholePlan()).stream())
+                        .anyMatch(keys::contains)
+                || Stream.ofNullable(derivations.get(query.streamId()))
+                        .flatMap(derivation -> derivation.inputs().stream())
+                        .anyMatch(input -> keys.contains(input.query().key())
+                                || restsOnAny(newestOf(input.query()), keys, searched));
+    }
+
+    @Override
     public @Nullable Inputs inputsOfRunning(Name query) {
         QueryInfo newest = newestOf(query);
         if (newest == null
                 || newest.isDropped()
                 || stopped.contains(newest.id())
-                || !newest.registration().isAlarm()) {
+                || !(newest.registration().isAlarm()
+                        || derivations.containsKey(newest.registration().streamId()))) {
             return null;
         }
         Map<String, Schema> schemas = new HashMap<>();

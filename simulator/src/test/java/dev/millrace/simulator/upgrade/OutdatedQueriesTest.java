@@ -68,6 +68,29 @@ final class OutdatedQueriesTest {
     }
 
     @Test
+    void soIsAnOlderQueryWhoseSubqueriesWouldNowDiffer() throws IOException {
+        World world = new World(2);
+        DiskArchive.read(Path.of("src/test/resources/kept/0.4.0/disks.zip"), world);
+        Site site = new Site(world, Story.STOP_SECOND + 2);
+        String queries = """
+                CREATE OR REPLACE QUERY worst AS SELECT @ * INCREASE(v) AS v, MAX_BY(m, v) AS at_most FROM TUMBLE(volts, ts, INTERVAL '1' SECOND) GROUP BY window_end, m;
+                CREATE OR REPLACE QUERY recent AS SELECT @ * LAG(v) OVER (ORDER BY ts) AS v FROM volts WHERE TO_TIMESTAMP(v / 7.0) > ts""";
+        site.sql(
+                Site.ADMIN,
+                "CREATE STREAM volts (ts TIMESTAMP, m INT, v BIGINT, WATERMARK FOR ts AS accepted_at - INTERVAL '1' SECOND);"
+                        + queries.replace("@", "1"));
+        site.await(site.as(Site.ADMIN).finalizeUpgrade());
+
+        for (String factor : List.of("2", "3")) {
+            site.sql(Site.ADMIN, queries.replace("@", factor));
+            world.runFor(10_000);
+            assertThat(site.await(site.as(Site.ADMIN).upgradeStatus()).outdated())
+                    .map(Outdated.Query::name)
+                    .contains("worst");
+        }
+    }
+
+    @Test
     void theUpgradesStatusNamesTheQueriesThatKeepACorrectedRule() throws IOException {
         World world = new World(2);
         DiskArchive.read(Path.of("src/test/resources/kept/0.3.0/disks.zip"), world);

@@ -49,9 +49,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Plans one request's statements in order, each seeing the streams as earlier ones leave them. */
 public final class RequestPlanner {
-    /** Plans one statement on these streams, with its subqueries' columns so respelt. */
+    /** Plans one statement on these streams and by that level's rules, with its subqueries' columns so respelt. */
     private interface Planner {
-        Statement.CreateQuery plan(Streams streams, UnaryOperator<String> spelling);
+        Statement.CreateQuery plan(Streams streams, int level, UnaryOperator<String> spelling);
     }
 
     private final Streams streams;
@@ -62,8 +62,8 @@ public final class RequestPlanner {
     private final Predicate<Name> ignoresBackfill;
 
     private final Set<String> droppedKeys = new HashSet<>();
+    private final Set<String> cascadedKeys = new HashSet<>();
     private final PlanBudget budget = new PlanBudget();
-    private boolean hasCascaded;
     private boolean hasBackfill;
     private int streamsCreated;
     private int queriesCreated;
@@ -193,10 +193,11 @@ public final class RequestPlanner {
         Name name = Tokens.name(drop.name());
         resultsByKey.put(name.key(), () -> null);
         droppedKeys.add(name.key());
-        hasCascaded |= drop.CASCADE() != null;
-        return drop.CASCADE() == null
-                ? new Statement.DropQuery(name, drop.start.getLine())
-                : new Statement.DropWithReaders(name, drop.start.getLine());
+        if (drop.CASCADE() == null) {
+            return new Statement.DropQuery(name, drop.start.getLine());
+        }
+        cascadedKeys.add(name.key());
+        return new Statement.DropWithReaders(name, drop.start.getLine());
     }
 
     static void checkCount(int count, int limit, String counted, Token place) {
@@ -234,7 +235,9 @@ public final class RequestPlanner {
     private Statement dropStream(DropStreamContext drop) {
         Name name = Tokens.name(drop.name());
         streams.drop(name);
-        hasCascaded |= drop.CASCADE() != null;
+        if (drop.CASCADE() != null) {
+            cascadedKeys.add(name.key());
+        }
         return new Statement.DropStream(name, drop.start.getLine(), drop.CASCADE() != null);
     }
 
@@ -249,23 +252,28 @@ public final class RequestPlanner {
         long retentionMs = options.retentionMs();
 
         budget.startStatement();
-        boolean replacesAlarm =
-                replaces && statement instanceof CreateAlarmContext && !droppedKeys.contains(name.key());
+        boolean goesOn = replaces && !isDropped(name);
+        boolean replacesAlarm = goesOn && statement instanceof CreateAlarmContext;
+        int firstLevel = replacesAlarm ? cohorts.levelOfRunning(name) : cohorts.level();
         Statement.CreateQuery query;
         try {
-            Planner planner = (given, spelling) -> body.apply(new Layers(
+            Planner planner = (given, level, spelling) -> body.apply(new Layers(
                                     given,
                                     name,
                                     this::resultsOf,
                                     retentionMs,
                                     cohortOf(name, statement, replaces),
-                                    replacesAlarm ? cohorts.levelOfRunning(name) : cohorts.level(),
+                                    level,
                                     budget)
                             .respelling(spelling))
                     .as(name, statement.start.getLine(), text, retentionMs, replaces);
-            query = planner.plan(streams, UnaryOperator.identity());
-            if (replacesAlarm) {
-                query = onRunningInputs(query, statement, planner);
+            query = planner.plan(streams, firstLevel, UnaryOperator.identity());
+            if (goesOn) {
+                query = onRunningInputs(query, statement, planner, firstLevel);
+            }
+            if (goesOn && !replacesAlarm && firstLevel >= Cohorts.EIGHTH) {
+                // Each replacement is a new life, so only its subqueries' names show a query's level.
+                query = onRunningInputs(query, statement, planner, Cohorts.EIGHTH - 1);
             }
             if (query.derived() != null) {
                 options.refuse(
@@ -292,30 +300,37 @@ public final class RequestPlanner {
         return query.backfilling(backfillMs);
     }
 
+    /** By an earlier statement of this request. */
+    private boolean isDropped(Name query) {
+        return droppedKeys.contains(query.key())
+                || (!cascadedKeys.isEmpty() && cohorts.restsOnAny(query, cascadedKeys));
+    }
+
     /**
-     * An alarm keeps its keys only on the same rows. An added column renames its subqueries and renumbers {@code accepted_at}, so its
-     * replacement is planned on the columns that it began with, if those will do.
+     * A replacement must read the same subqueries, and an alarm keeps its keys only on the same rows. An added column renames subqueries
+     * and renumbers {@code accepted_at}, so it is planned on the columns that it began with, if those will do.
      */
     private Statement.CreateQuery onRunningInputs(
-            Statement.CreateQuery alarm, ParserRuleContext statement, Planner planner) {
-        Cohorts.Inputs running = cohorts.inputsOfRunning(alarm.name());
+            Statement.CreateQuery query, ParserRuleContext statement, Planner planner, int level) {
+        Cohorts.Inputs running = cohorts.inputsOfRunning(query.name());
         if (running == null
-                || (alarm.derived() == null
-                        ? running.schemas().containsValue(alarm.schema())
-                        : running.stream().equals(alarm.stream()))
-                || hasDistinctStar(statement)) {
-            return alarm;
+                || (query.derived() == null
+                        ? running.schemas().containsValue(query.schema())
+                        : running.stream().equals(query.stream()))) {
+            return query;
         }
         try {
             budget.startStatement();
             Statement.CreateQuery asBefore = planner.plan(
-                    streams.with(running.schemas()), name -> respelt(name, running.subqueryColumns(), alarm));
+                    hasDistinctStar(statement) ? streams : streams.with(running.schemas()),
+                    level,
+                    name -> respelt(name, running.subqueryColumns(), query));
             return asBefore.stream().key().equals(running.stream().key())
-                            && asBefore.columnNames().equals(alarm.columnNames())
+                            && asBefore.columnNames().equals(query.columnNames())
                     ? asBefore.withoutSubqueries()
-                    : alarm;
+                    : query;
         } catch (MillraceException needsANewColumn) {
-            return alarm;
+            return query;
         }
     }
 
@@ -370,7 +385,7 @@ public final class RequestPlanner {
     }
 
     private @Nullable String runningCohortOf(Name query, boolean replaces) {
-        return droppedKeys.contains(query.key()) || (hasCascaded && !replaces) ? null : cohorts.ofRunning(query);
+        return (!cascadedKeys.isEmpty() && !replaces) || isDropped(query) ? null : cohorts.ofRunning(query);
     }
 
     private static String withoutOrReplace(
