@@ -93,8 +93,15 @@ final class Mosquitto implements AutoCloseable {
 
     /** As a CONNECT does whose answer is lost. */
     void beginEmptySession(String clientId) {
+        beginSession(clientId);
+    }
+
+    void beginSession(String clientId, String... topics) {
         Mqtt5BlockingClient client = builder().identifier(clientId).buildBlocking();
         client.connectWith().noSessionExpiry().send();
+        for (String topic : topics) {
+            client.subscribeWith().topicFilter(topic).qos(MqttQos.AT_LEAST_ONCE).send();
+        }
         client.disconnect();
     }
 

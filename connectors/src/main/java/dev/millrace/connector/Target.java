@@ -76,6 +76,19 @@ public final class Target {
         var unused = rows.client().rejectedOf(rows.stream());
     }
 
+    /** Tells the stream's subscribers that rows are lost which would have been sent after this time. */
+    public void reportLoss(long since, Consumer<String> log) {
+        try {
+            rows.client().reportLoss(rows.stream(), since);
+        } catch (MillraceException refusal) {
+            // A cluster takes no such report until its upgrade is finalized.
+            if (refusal.code() != ErrorCode.BAD_REQUEST && refusal.code() != ErrorCode.UNKNOWN_PATH) {
+                throw refusal;
+            }
+            log.accept("Subscribers are not told of that: " + refusal.getMessage());
+        }
+    }
+
     public Fields fields() {
         return fields;
     }

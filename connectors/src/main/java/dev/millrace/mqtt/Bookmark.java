@@ -70,6 +70,11 @@ record Bookmark(long count, long last, Receipt receipt, long reach, boolean idsR
         return new Bookmark(afreshAt(time).count, Message.MOST_ID, Receipt.SETTLED, 0, idsRise, time);
     }
 
+    /** For a session that release 0.4.0 or an earlier stream has used. Nothing shows when that had last caught up. */
+    Bookmark inUnknownSessionAt(long time) {
+        return new Bookmark(afreshAt(time).count, 0, Receipt.SETTLED, 0, idsRise, 0);
+    }
+
     /** For when the next packet id cannot be known. Its count goes by the time too, since release 0.4.0 overwrites a bookmark. */
     Bookmark afreshAt(long time) {
         return new Bookmark(

@@ -27,6 +27,9 @@ final class Delivery {
         /** Saves both or neither. With nothing new, it shows the other copies that this one is alive. */
         void save(List<Message> messages, Bookmark next);
 
+        /** All that the broker had sent by this time is saved, also at QoS 0. */
+        void onHeardAsOf(long time);
+
         /** Of messages after the bookmark. */
         void tellOfLoss(String what);
 
@@ -39,7 +42,7 @@ final class Delivery {
     /** MQTT marks no end of what is resent. To give up too soon would repeat a message, and never lose one. */
     private static final int QUIET_TAKES = 12;
 
-    private static final long REPORT_COVERS_MS = 1000;
+    static final long REPORT_COVERS_MS = 1000;
 
     private final Feed feed;
     private final Ledger ledger;
@@ -65,6 +68,11 @@ final class Delivery {
 
     private long pingsWhenQuiet;
 
+    /** A time before some take, and how many pings had been sent by that take. */
+    private long askedAt;
+
+    private long pingsWhenAsked = -1;
+
     /** Since when no batch has been of a backlog, and how many messages have come. */
     private long keepsUpSince;
 
@@ -80,10 +88,18 @@ final class Delivery {
 
     /** Saves one batch. Returns whether the broker has nothing left to send. */
     boolean step() {
+        long takenAfter = ledger.savedAt();
         Feed.Taken taken = feed.take(SoleWriter.SIGN_OF_LIFE_MS);
         receipts.onAnswered(taken.answeredPings());
         if (!taken.isQuiet() || !taken.messages().isEmpty()) {
             saveNew(taken.messages());
+        }
+        if (taken.isAll() && taken.answeredPings() > pingsWhenAsked) {
+            // A message may have lain in a buffer for long after the link ended. Only the answer to a later ping shows
+            // that it lived.
+            ledger.onHeardAsOf(askedAt);
+            askedAt = takenAfter;
+            pingsWhenAsked = taken.sentPings();
         }
         if (!taken.isQuiet()) {
             return false;

@@ -4,8 +4,13 @@ import java.util.List;
 
 /** One connection's messages, and the way to acknowledge them. A broker that has answered a ping has read all that came before it. */
 interface Feed {
-    /** It is quiet if the wait has brought no message that the broker keeps, although every ping has been answered */
-    record Taken(List<Message> messages, long answeredPings, boolean isQuiet) {}
+    /**
+     * What one wait has brought.
+     *
+     * @param isAll whether no message that has come is left waiting
+     * @param isQuiet whether the wait has brought no message that the broker keeps, although every ping has been answered
+     */
+    record Taken(List<Message> messages, long sentPings, long answeredPings, boolean isAll, boolean isQuiet) {}
 
     /** Enough for one request. There are none after the wait, or when a ping has been answered. Throws why the connection ended. */
     Taken take(long waitMs);

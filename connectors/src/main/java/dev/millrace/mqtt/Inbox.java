@@ -101,7 +101,7 @@ final class Inbox {
             onRoom.accept(bytes <= MOST_BYTES);
         }
         takenAnswers = answers;
-        return new Feed.Taken(taken, answers, isQuiet(taken, waitMs));
+        return new Feed.Taken(taken, pings, answers, waiting.isEmpty(), isQuiet(taken, waitMs));
     }
 
     private boolean isQuiet(List<Message> taken, long waitMs) {

@@ -65,9 +65,6 @@ final class Link extends SimpleChannelInboundHandler<MqttMessage> implements Fee
     private static final int SILENT_PINGS = 6;
     private static final int CONNECT_SECONDS = 10;
 
-    /** A connection may have been dead for so long before it is ended. */
-    static final long MOST_SILENT_MS = 1000L * (SILENT_PINGS + 1) * PING_SECONDS;
-
     private static final Set<String> OTHER_VERSION =
             Set.of("UNACCEPTABLE_PROTOCOL_VERSION", "UNSUPPORTED_PROTOCOL_VERSION");
 

@@ -139,7 +139,7 @@ public final class MqttImport {
                     () -> saver.tellOfLoss("The broker may have lost the shared subscription of the session " + clientId
                             + ", with any messages that were published since"));
             try {
-                read(link, subscriptions, witness, delivery);
+                read(link, subscriptions, witness, delivery, saver);
             } catch (ConnectorFailure failure) {
                 subscriptions
                         .restoreUnreplaced(link)
@@ -202,9 +202,10 @@ public final class MqttImport {
         if (!link.hadSession()) {
             bookmark = bookmark.inNewSessionAt(saver.savedAt());
         } else if (bookmark.equals(Bookmark.NONE)) {
-            bookmark = bookmark.afreshAt(saver.savedAt());
+            bookmark = bookmark.inUnknownSessionAt(saver.savedAt());
         }
-        saver.store(last.with(link.hadSession() ? last.topics() : "", broker.digest())
+        saver.store(saver.session()
+                .with(link.hadSession() ? last.topics() : "", broker.digest())
                 .with(bookmark));
         if (!link.hadSession()) {
             subscriptions.forget();
@@ -217,12 +218,13 @@ public final class MqttImport {
         return new Delivery(link, saver);
     }
 
-    private void read(Link link, Subscriptions subscriptions, ShareWitness witness, Delivery delivery) {
+    private void read(Link link, Subscriptions subscriptions, ShareWitness witness, Delivery delivery, Saver saver) {
         boolean isAnnounced = false;
         for (boolean isDrained = false; !isStopping; isDrained = delivery.step()) {
             boolean isChecked = witness.advance();
             if (subscriptions.advance(link, isDrained) && isChecked && !isAnnounced) {
                 isAnnounced = true;
+                saver.onSubscribed();
                 log.accept("Reading " + String.join(", ", topics) + " into " + target.rows().stream()
                         + ", as the client " + clientId + " of MQTT " + (link.isOldVersion ? "3.1.1" : "5"));
             }

@@ -1,7 +1,6 @@
 package dev.millrace.mqtt;
 
 import dev.millrace.connector.Attempts;
-import dev.millrace.connector.ConnectorFailure;
 import dev.millrace.connector.CountFromZero;
 import dev.millrace.connector.MessageRows;
 import dev.millrace.connector.Outage;
@@ -51,6 +50,7 @@ final class Saver implements Delivery.Ledger {
     private Schema schema;
     private Session session;
     private long savedAt;
+    private boolean isSubscribed;
 
     /** The writer has just stood by. */
     Saver(Target target, SoleWriter writer, Subscriptions subscriptions, Consumer<String> log) {
@@ -97,36 +97,55 @@ final class Saver implements Delivery.Ledger {
             }
         }
         boolean hasUnkept = messages.stream().anyMatch(message -> !message.isKeptByBroker() && !message.isRetained());
-        write(fresh, session.with(next).connectedAt(savedAt, hasUnkept));
+        write(fresh, (hasUnkept ? session.withUnkeptAt(savedAt) : session).with(next));
+    }
+
+    @Override
+    public void onHeardAsOf(long time) {
+        session = session.connectedAt(time);
     }
 
     /** Call it for each new connection. */
     void tellOfAbsence() {
+        long connectedAt = savedAt;
         if (session.expectsUnkept()) {
             tellOfLoss(
                     "Messages have been coming at QoS 0. Any that were published while the connector was away are lost",
-                    session.connectedAt() - Link.MOST_SILENT_MS);
+                    session.connectedAt());
         }
+        onHeardAsOf(connectedAt);
+    }
+
+    /** The session is known to have all its subscriptions. */
+    void onSubscribed() {
+        isSubscribed = true;
+        if (session.losingSince() == 0) {
+            return;
+        }
+        store(session);
+        if (savedAt - session.losingSince() > Delivery.REPORT_COVERS_MS) {
+            report(session.losingSince());
+        }
+        store(session.losingSince(0));
     }
 
     @Override
     public void tellOfLoss(String what) {
         subscriptions.onLoss();
+        if (!isSubscribed && session.losingSince() == 0) {
+            store(session);
+            session = session.losingSince(savedAt);
+        }
         tellOfLoss(what, bookmark().completeAt());
     }
 
     private void tellOfLoss(String what, long since) {
         tell(what);
-        try {
-            untilDone(isRetry -> target.rows().client().reportLoss(target.rows().stream(), since));
-        } catch (MillraceException refusal) {
-            // A cluster takes no such report until its upgrade is finalized.
-            if (refusal instanceof ConnectorFailure
-                    || (refusal.code() != ErrorCode.BAD_REQUEST && refusal.code() != ErrorCode.UNKNOWN_PATH)) {
-                throw refusal;
-            }
-            log.accept("Subscribers are not told of that: " + refusal.getMessage());
-        }
+        report(since);
+    }
+
+    private void report(long since) {
+        untilDone(isRetry -> target.reportLoss(since, log));
     }
 
     /** In the log, and where a query can see it. */

@@ -7,16 +7,17 @@ import java.util.concurrent.TimeUnit;
 /**
  * What a stream remembers of a session.
  *
- * <pre>position = topics "/" a random name for the last write "/" broker "/" bookmark "/" unkeptAt "/" connectedAt</pre>
+ * <pre>position = topics "/" a random name for the last write "/" broker "/" bookmark "/" unkeptAt "/" connectedAt "/" losingSince</pre>
  *
  * Release 0.4.0 wrote the first two, and reads only the first.
  *
  * @param topics a digest of those that were last subscribed to, or "" if no session is known to exist
  * @param broker a digest of its address, or "" if none has been reached
  * @param unkeptAt by the cluster's clock, when it last had a live message of QoS 0, or 0
- * @param connectedAt by that clock, just before its last save
+ * @param connectedAt by that clock, when a connection was last known to be alive
+ * @param losingSince when a loss was told that may last until the topics are subscribed to again, or 0
  */
-record Session(String topics, String broker, Bookmark bookmark, long unkeptAt, long connectedAt) {
+record Session(String topics, String broker, Bookmark bookmark, long unkeptAt, long connectedAt, long losingSince) {
     /** A device that publishes once a day is still expected. */
     private static final long EXPECTED_FOR_MS = TimeUnit.HOURS.toMillis(26);
 
@@ -26,8 +27,14 @@ record Session(String topics, String broker, Bookmark bookmark, long unkeptAt, l
     static Session parse(String position) {
         String[] parts = position.split("/", -1);
         return parts.length < 4
-                ? new Session(parts[0], "", Bookmark.NONE, 0, 0)
-                : new Session(parts[0], parts[2], Bookmark.parse(parts[3]), timeIn(parts, 4), timeIn(parts, 5));
+                ? new Session(parts[0], "", Bookmark.NONE, 0, 0, 0)
+                : new Session(
+                        parts[0],
+                        parts[2],
+                        Bookmark.parse(parts[3]),
+                        timeIn(parts, 4),
+                        timeIn(parts, 5),
+                        timeIn(parts, 6));
     }
 
     static String digestOf(String text) {
@@ -38,15 +45,23 @@ record Session(String topics, String broker, Bookmark bookmark, long unkeptAt, l
     }
 
     Session with(Bookmark next) {
-        return new Session(topics, broker, next, unkeptAt, connectedAt);
+        return new Session(topics, broker, next, unkeptAt, connectedAt, losingSince);
     }
 
     Session with(String newTopics, String newBroker) {
-        return new Session(newTopics, newBroker, bookmark, unkeptAt, connectedAt);
+        return new Session(newTopics, newBroker, bookmark, unkeptAt, connectedAt, losingSince);
     }
 
-    Session connectedAt(long time, boolean hasUnkept) {
-        return new Session(topics, broker, bookmark, hasUnkept ? time : unkeptAt, time);
+    Session connectedAt(long time) {
+        return new Session(topics, broker, bookmark, unkeptAt, Math.max(connectedAt, time), losingSince);
+    }
+
+    Session withUnkeptAt(long time) {
+        return new Session(topics, broker, bookmark, time, connectedAt, losingSince);
+    }
+
+    Session losingSince(long time) {
+        return new Session(topics, broker, bookmark, unkeptAt, connectedAt, time);
     }
 
     boolean expectsUnkept() {
@@ -66,6 +81,7 @@ record Session(String topics, String broker, Bookmark bookmark, long unkeptAt, l
                 broker,
                 bookmark.text(),
                 Long.toString(unkeptAt),
-                Long.toString(connectedAt));
+                Long.toString(connectedAt),
+                Long.toString(losingSince));
     }
 }

@@ -24,6 +24,7 @@ class DeliveryTest implements Delivery.Ledger {
     private double killsPerSave;
     private long time;
     private long lostSince;
+    private long heardAsOf;
     private int published;
 
     @ParameterizedTest
@@ -98,6 +99,21 @@ class DeliveryTest implements Delivery.Ledger {
 
         assertThat(losses).hasSize(1);
         assertThat(lostSince).isLessThanOrEqualTo(frozenAt);
+    }
+
+    @Test
+    void whatIsReadAfterAPauseDoesNotShowThatTheLinkLivedThroughIt() {
+        broker.connect();
+        Delivery delivery = new Delivery(broker, this);
+        time = 1_000;
+        delivery.step();
+        broker.acknowledge(new long[0]);
+        broker.finish();
+
+        time += 100_000;
+        IntStream.range(0, 5).forEach(take -> delivery.step());
+
+        assertThat(heardAsOf).isEqualTo(1_000);
     }
 
     @Test
@@ -196,6 +212,11 @@ class DeliveryTest implements Delivery.Ledger {
         bookmark = Bookmark.parse(next.text());
         time++;
         maybeDie();
+    }
+
+    @Override
+    public void onHeardAsOf(long at) {
+        heardAsOf = at;
     }
 
     @Override

@@ -91,7 +91,7 @@ final class ModelBroker implements Feed {
         for (int most = 1 + random.nextInt(mostInATake); taken.size() < most && !toClient.isEmpty(); ) {
             taken.add(toClient.remove());
         }
-        return new Taken(taken, pings - unread.size(), taken.isEmpty() && unread.isEmpty());
+        return new Taken(taken, pings, pings - unread.size(), toClient.isEmpty(), taken.isEmpty() && unread.isEmpty());
     }
 
     @Override
