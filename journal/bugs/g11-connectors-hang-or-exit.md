@@ -11,6 +11,8 @@
 | A softly deleted reference stopped it, even with `--skip-lost` (`deleted-reference-blocks-topic.py`) | It did not ask for deleted versions | It does, and one that is gone makes its schema unreadable | `DecodersTest.aReferenceMayBeDeletedSoftlyAndOneThatIsGoneMakesItsSchemaUnreadable` |
 | `kafka out` could not restart once a dropped query had expired (`kafka-out-cannot-restart-after-drop.py`) | Only memory knew that it had been written to its end | The cursors' topic has an entry for that | `KafkaCopiesTest.anExportStartsAgainOnceADroppedQueryHasExpired` |
 
+Release 0.4.0 wrote no entry for a query's end. If such a query has expired, nothing shows whether its last results reached Kafka, just as when it ended while the connector was away. So the export still stops for it, but now says why and what to do (`KafkaCopiesTest.oneThatExpiredBeforeItsEndWasSeenMayHaveHadMoreResults`).
+
 The first `PacketCutter` gave the codec the same limit that it cut to. The codec counts the header too, and so refused every cut packet. The test on Mosquitto showed that.
 
 **Cost.** One more jar among the connectors', for the text of `google/type`. The reason for a cut message gives the cut length, and not the whole.

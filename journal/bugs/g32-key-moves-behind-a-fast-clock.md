@@ -12,8 +12,11 @@
 
 **Rejected.** To reject a change that comes after a later one of its key needs no second reading, but forgets the later one at a restart.
 
-**Still open, for streams.** Their backlogs may have any number of keys, and their rows cannot wait for a second reading. A stream gets every row, and windows on measured time do not go by their order. What goes by `accepted_at` can see them reversed. `message.timestamp.type=LogAppendTime` takes producers' clocks out of a merge by Kafka's times.
+**Streams** were at first left out, since their backlogs may have any number of keys. They now look ahead too, but only while a move may be unread: from a first start or a new partition, until all is read that the topic had 5 minutes later. `KeyMoves` stores when that is over, so an outage at any other time costs nothing.
 
-**Tests.** `MovedKeysTest`, with 300 seeds of keys that move twice. `theyDoSoInAStreamBehindAWholeFetchFromAFastClock` is marked.
+A stream needs all of a key's rows in order, and not only its last. So a `KeyTrack` has the first and the last in each partition. If those of two partitions overlap, the key has come back after a second addition, and its messages are read once more and each is kept.
+To keep each message of every moved key would take memory for most of the backlog.
 
-**Cost.** A table's backlog is read twice, and nothing is written during the first reading. A model that tested the fix ran a connector of 256 MB out of memory with 1.5 million keys. It now stops and asks for more heap. We kept the fix, since a wrong table is worse than a loud stop. A fetch whose stamps are out of order has its keys hashed.
+**Tests.** `MovedKeysTest`, with 300 seeds of keys that move four times, and `KafkaChangedTopicsTest` on a real broker.
+
+**Cost.** Such a backlog is read twice, and nothing is written during the first reading. A model that tested the fix ran a connector of 256 MB out of memory with 1.5 million keys. It now stops and asks for more heap. We kept the fix, since a wrong table is worse than a loud stop. A stream stops there too, unless it has `--skip-lost`, which tells its subscribers. A fetch whose stamps are out of order has its keys hashed.

@@ -52,6 +52,18 @@ class KafkaCopiesTest extends KafkaFixture {
     }
 
     @Test
+    void oneThatExpiredBeforeItsEndWasSeenMayHaveHadMoreResults() throws Exception {
+        client.sql(
+                "CREATE STREAM u (id BIGINT); CREATE QUERY gone WITH (retention = '10 seconds') AS SELECT id FROM u");
+        connector("out", "gone", "--topic=unseen").awaitOutput("Writing to");
+        stopConnectors();
+        client.sql("DROP QUERY gone");
+        await(() -> catchThrowable(() -> client.cursorsOfKept(List.of("gone"))) != null);
+
+        assertFails(run("out", "gone", "--topic=unseen"), "may not all have reached Kafka");
+    }
+
+    @Test
     void anExportThatIsCutOffFromTheClusterGivesWay() throws Exception {
         client.sql("CREATE STREAM t (id BIGINT); CREATE QUERY q AS SELECT id FROM t");
         ChildJvm standby = connector("out", "q", "--topic=cut");

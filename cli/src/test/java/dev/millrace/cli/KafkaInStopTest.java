@@ -29,7 +29,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class KafkaInStopTest extends KafkaFixture {
     @Test
     void gapsArePassedAndALossStopsTheConnector() throws Exception {
-        client.sql("CREATE STREAM gaps (id BIGINT)");
+        client.sql("CREATE STREAM gaps (id BIGINT); CREATE QUERY last_gaps AS SELECT id FROM gaps WHERE id < 0");
         createTopics(1, "gaps");
         TopicPartition partition = new TopicPartition("gaps", 0);
         connector("in", "gaps", "--topic=gaps");
@@ -60,6 +60,9 @@ class KafkaInStopTest extends KafkaFixture {
         connector("in", "gaps", "--topic=gaps", "--skip-lost");
         await(() -> Logs.sizeOf(client, "gaps") == 3);
         assertThat(Logs.column(client, "gaps", "id")).containsExactly(1L, 3L, 5L);
+        assertThat(Logs.lossesOf(client, "gaps"))
+                .as("what its subscribers are told")
+                .isNotEmpty();
         assertThat(Logs.column(client, "gaps_rejected", "source")).containsExactly("kafka gaps/0/1");
     }
 

@@ -71,7 +71,17 @@ public final class Brokers {
     }
 
     KafkaConsumer<byte[], byte[]> consumer(int partitions) {
+        return consumer(partitions, Map.of());
+    }
+
+    /** For one that jumps about, and must not wait behind its own fetch at a partition's end. */
+    KafkaConsumer<byte[], byte[]> scout(int partitions) {
+        return consumer(partitions, Map.of(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, 20));
+    }
+
+    private KafkaConsumer<byte[], byte[]> consumer(int partitions, Map<String, Object> own) {
         Map<String, Object> all = new HashMap<>(settings);
+        all.putAll(own);
         all.putIfAbsent(ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG, Math.min(4 << 20, FETCHED_BYTES / partitions));
         all.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
         all.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");

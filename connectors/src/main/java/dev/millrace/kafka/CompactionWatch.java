@@ -12,17 +12,16 @@ import org.jspecify.annotations.Nullable;
  * compacts nothing from the first message on that is younger than {@code min.compaction.lag.ms}.
  */
 final class CompactionWatch {
-    /** A topic that is written in transactions has a hole in nearly every fetch. */
-    private static final long RECHECK_NANOS = TimeUnit.SECONDS.toNanos(2);
-
     /** A connector that skips losses tells of them so often. */
     private static final long REPEAT_NANOS = TimeUnit.MINUTES.toNanos(1);
 
     private final SourceTopic topic;
+    private final CompactedOffsets compacted;
     private final LongSupplier clusterTimeMs;
     private long quietUntilNanos = System.nanoTime();
 
-    CompactionWatch(SourceTopic topic, LongSupplier clusterTimeMs) {
+    CompactionWatch(SourceTopic topic, CompactedOffsets compacted, LongSupplier clusterTimeMs) {
+        this.compacted = compacted;
         this.clusterTimeMs = clusterTimeMs;
         this.topic = topic;
     }
@@ -38,8 +37,7 @@ final class CompactionWatch {
             return null;
         }
         try {
-            if (!Topics.isCompacted(topic.admin(), topic.name())) {
-                quietUntilNanos = System.nanoTime() + RECHECK_NANOS;
+            if (!compacted.include(partition, hole)) {
                 return null;
             }
             long lagMs = Long.parseLong(

@@ -1,5 +1,6 @@
 package dev.millrace.kafka;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -9,6 +10,12 @@ import org.apache.kafka.common.TopicPartition;
 record Ends(Map<TopicPartition, Long> offsets, long askedAtNanos) {
     long of(PartitionFeed feed) {
         return Objects.requireNonNull(offsets.get(feed.partition));
+    }
+
+    Ends atMost(Ends later) {
+        Map<TopicPartition, Long> least = new HashMap<>(offsets);
+        later.offsets.forEach((partition, end) -> least.merge(partition, end, Math::min));
+        return new Ends(least, askedAtNanos);
     }
 
     boolean isReachedBy(PartitionFeed feed) {

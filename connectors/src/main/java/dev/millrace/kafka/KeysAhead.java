@@ -1,36 +1,44 @@
 package dev.millrace.kafka;
 
-import dev.millrace.connector.ConnectorFailure;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenCustomHashMap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.ConsumerRecords;
+import java.util.Set;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Knows each key's last message in each partition of a backlog. A table keeps the change that it is given last, and other keys' timestamps
- * cannot show where one key's earlier change lies. So nothing passes until the backlog has been looked through.
+ * Knows where each key's messages lie in a whole backlog. Other keys' times cannot show where one key's earlier message is, so nothing
+ * passes until the backlog has been looked through.
  */
-final class KeysAhead {
+final class KeysAhead implements KeyOrder {
+    /** Reads beyond what the feeds have fetched. */
+    interface Scout {
+        /** The next few after these offsets, of any of the partitions. */
+        List<Sight> readFrom(Map<TopicPartition, Long> offsets);
+
+        /** Each one's own, or {@link MessageStamps#NONE}. */
+        long[] timesOf(List<Message> messages);
+    }
+
+    /** @param upTo the first offset after them */
+    record Sight(int partition, List<Message> messages, long upTo) {}
+
     private static final int LEAST_TO_PRUNE = 1 << 16;
 
-    /** Besides the key's own bytes. */
-    private static final long BYTES_PER_KEY = 80;
-
-    /** @param other the key's last in another partition */
-    private record Last(
-            int partition,
-            long offset,
-            long timestamp,
-            @Nullable Last other) {}
+    /** Besides the key's own bytes and its tracks. */
+    private static final long BYTES_PER_KEY = 32;
 
     private final List<PartitionFeed> feeds;
+    private final Scout scout;
     private final long mostBytes;
-    private final Map<byte[], Last> lasts = new Object2ObjectOpenCustomHashMap<>(ByteArrays.HASH_STRATEGY);
+    private final Map<byte[], KeyTrack> tracks = new Object2ObjectOpenCustomHashMap<>(ByteArrays.HASH_STRATEGY);
+
+    /** Those of keys that have come back to a partition. They are read again together, once the ends are reached. */
+    private final Set<KeyTrack> lackingDetail = new HashSet<>();
 
     /** By partition, the first offset that has not been seen. */
     private final long[] seenUpTo;
@@ -42,65 +50,59 @@ final class KeysAhead {
     private int prunesAt = LEAST_TO_PRUNE;
     private long bytes;
 
-    KeysAhead(List<PartitionFeed> feeds, long mostBytes) {
+    KeysAhead(List<PartitionFeed> feeds, Scout scout, long mostBytes) {
         this.mostBytes = mostBytes;
+        this.scout = scout;
         this.feeds = feeds;
         seenUpTo = new long[feeds.size()];
     }
 
-    /** Takes all that the feeds fetch, and all that is fetched from {@link #unseen}. */
-    void see(ConsumerRecords<byte[], byte[]> polled) {
-        for (ConsumerRecord<byte[], byte[]> message : polled) {
-            int partition = message.partition();
-            if (message.key() != null && message.offset() >= seenUpTo[partition]) {
-                Last before = lasts.get(message.key());
-                bytes += before == null ? bytesOf(message.key()) : 0;
-                Last others = without(partition, before);
-                lasts.put(message.key(), new Last(partition, message.offset(), message.timestamp(), others));
+    @Override
+    public void onFetched() {
+        for (PartitionFeed feed : feeds) {
+            if (feed.fetchedUpTo() > seenUpTo(feed)) {
+                see(new Sight(feed.partition.partition(), feed.held(), feed.fetchedUpTo()));
             }
         }
-        polled.nextOffsets().forEach((partition, next) -> {
-            seenUpTo[partition.partition()] = Math.max(seenUpTo[partition.partition()], next.offset());
-        });
-        if (lasts.size() >= prunesAt || bytes > mostBytes) {
-            lasts.values().removeIf(this::areAllPassed);
-            prunesAt = Math.max(LEAST_TO_PRUNE, 2 * lasts.size());
-            bytes = lasts.keySet().stream().mapToLong(KeysAhead::bytesOf).sum();
-        }
-        if (bytes > mostBytes) {
-            throw new ConnectorFailure(
-                    "the table's backlog has over " + lasts.size()
-                            + " keys, which is too many to keep in order on this heap. Give it more, as with MILLRACE_OPTS=-Xmx4g");
-        }
     }
 
-    void onEnds(Ends ends) {
-        toReach = toReach == null || haveBeenSeen(ends) ? ends : toReach;
+    /** An end falls when its partition is no longer waited for. */
+    @Override
+    public void onEnds(Ends ends) {
+        onFetched();
+        toReach = toReach == null || haveBeenSeen(ends) ? ends : toReach.atMost(ends);
     }
 
-    /** Where to look on, in the partitions whose feeds have no room to fetch the rest themselves. */
-    Map<TopicPartition, Long> unseen() {
+    @Override
+    public boolean lookOn() {
+        onFetched();
         Map<TopicPartition, Long> unseen = new HashMap<>();
         for (PartitionFeed feed : feeds) {
             if (toReach != null && !feed.wantsMore() && seenUpTo(feed) < toReach.of(feed)) {
                 unseen.put(feed.partition, seenUpTo(feed));
             }
         }
-        return unseen;
+        if (!unseen.isEmpty()) {
+            scout.readFrom(unseen).forEach(this::see);
+        }
+        return !unseen.isEmpty();
     }
 
-    /** It knows of all that the topic had at this time. */
-    long knownAsOfNanos() {
-        if (toReach != null && haveBeenSeen(toReach)) {
-            knownAsOfNanos = toReach.askedAtNanos();
-            toReach = null;
+    @Override
+    public long knownAsOfNanos() {
+        while (toReach != null && haveBeenSeen(toReach)) {
+            if (lackingDetail.isEmpty()) {
+                knownAsOfNanos = toReach.askedAtNanos();
+                toReach = null;
+            } else {
+                goBackForDetail();
+            }
         }
         return knownAsOfNanos;
     }
 
-    /** The first that has yet to be seen to its end. */
-    @Nullable
-    PartitionFeed awaited() {
+    @Override
+    public @Nullable PartitionFeed awaited() {
         Ends ends = toReach;
         return ends == null
                 ? null
@@ -110,19 +112,83 @@ final class KeysAhead {
                         .orElse(null);
     }
 
-    /** Another feed that has yet to pass the last of its messages with this one's key, if that is earlier. Otherwise this one's own. */
-    PartitionFeed withEarlierMessage(Message message) {
-        Last last = message.hasKey() ? lasts.get(message.storedKey().array()) : null;
-        for (; last != null; last = last.other) {
-            if (last.partition != message.partition() && last.timestamp < message.timestamp() && !isPassed(last)) {
-                return feeds.get(last.partition);
+    @Override
+    public PartitionFeed withEarlierMessage(PartitionFeed feed) {
+        KeyTrack all = feed.head().hasKey() ? tracks.get(feed.head().storedKey().array()) : null;
+        KeyTrack own = trackIn(feed, all);
+        for (KeyTrack rival = all; rival != null && own != null && !own.isPassed(); rival = rival.other) {
+            if (!rival.isPassed() && rival.isBefore(own)) {
+                return rival.feed;
             }
         }
-        return feeds.get(message.partition());
+        return feed;
     }
 
-    private static long bytesOf(byte[] key) {
-        return BYTES_PER_KEY + key.length;
+    @Override
+    public boolean isFull() {
+        return bytes > mostBytes;
+    }
+
+    private void see(Sight sight) {
+        PartitionFeed feed = feeds.get(sight.partition);
+        List<Message> keyed = sight.messages.stream()
+                .filter(message -> message.hasKey() && message.offset() >= seenUpTo(feed))
+                .toList();
+        long[] times = scout.timesOf(keyed);
+        for (int at = 0; at < times.length; at++) {
+            if (times[at] != MessageStamps.NONE) {
+                add(feed, keyed.get(at), times[at]);
+            }
+        }
+        seenUpTo[sight.partition] = Math.max(seenUpTo(feed), sight.upTo);
+        if (tracks.size() >= prunesAt || isFull()) {
+            prune();
+        }
+    }
+
+    private void add(PartitionFeed feed, Message message, long time) {
+        byte[] key = message.storedKey().array();
+        KeyTrack all = tracks.get(key);
+        KeyTrack own = trackIn(feed, all);
+        if (own == null) {
+            bytes += all == null ? BYTES_PER_KEY + key.length : 0;
+            own = new KeyTrack(feed, all);
+            tracks.put(key, own);
+        } else {
+            bytes -= own.bytes();
+        }
+        own.add(message.offset(), time);
+        bytes += own.bytes();
+        for (KeyTrack rival = all; rival != null; rival = rival.other) {
+            if (!rival.equals(own)) {
+                noteIfLacking(own, rival);
+                noteIfLacking(rival, own);
+            }
+        }
+    }
+
+    private void noteIfLacking(KeyTrack track, KeyTrack rival) {
+        if (track.lacksDetailBeside(rival)) {
+            lackingDetail.add(track);
+        }
+    }
+
+    private void goBackForDetail() {
+        for (KeyTrack track : lackingDetail) {
+            bytes -= track.bytes();
+            seenUpTo[track.feed.partition.partition()] = Math.min(seenUpTo(track.feed), track.startInDetail());
+            bytes += track.bytes();
+        }
+        lackingDetail.clear();
+        knownAsOfNanos = Long.MIN_VALUE;
+        onFetched();
+    }
+
+    private void prune() {
+        tracks.values().removeIf(KeysAhead::areAllPassed);
+        prunesAt = Math.max(LEAST_TO_PRUNE, 2 * tracks.size());
+        bytes = 0;
+        tracks.forEach((key, all) -> bytes += BYTES_PER_KEY + key.length + bytesOf(all));
     }
 
     private boolean haveBeenSeen(Ends ends) {
@@ -130,23 +196,22 @@ final class KeysAhead {
     }
 
     private long seenUpTo(PartitionFeed feed) {
-        return Math.max(feed.fetchedUpTo(), seenUpTo[feed.partition.partition()]);
+        return seenUpTo[feed.partition.partition()];
     }
 
-    private boolean isPassed(Last last) {
-        return last.offset < feeds.get(last.partition).passedUpTo();
-    }
-
-    private boolean areAllPassed(@Nullable Last last) {
-        return last == null || (isPassed(last) && areAllPassed(last.other));
-    }
-
-    private static @Nullable Last without(int partition, @Nullable Last last) {
-        if (last == null) {
-            return null;
+    private static @Nullable KeyTrack trackIn(PartitionFeed feed, @Nullable KeyTrack all) {
+        KeyTrack track = all;
+        while (track != null && !track.feed.equals(feed)) {
+            track = track.other;
         }
-        return last.partition == partition
-                ? last.other
-                : new Last(last.partition, last.offset, last.timestamp, without(partition, last.other));
+        return track;
+    }
+
+    private static boolean areAllPassed(@Nullable KeyTrack all) {
+        return all == null || (all.isPassed() && areAllPassed(all.other));
+    }
+
+    private static long bytesOf(@Nullable KeyTrack all) {
+        return all == null ? 0 : all.bytes() + bytesOf(all.other);
     }
 }

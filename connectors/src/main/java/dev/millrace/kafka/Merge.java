@@ -32,7 +32,7 @@ final class Merge {
 
     private final List<PartitionFeed> feeds;
     private final Horizon horizon;
-    private final @Nullable KeysAhead ahead;
+    private final KeyOrder keys;
 
     /** A busy partition is never at its present end, but it does reach an earlier one. */
     private final Map<PartitionFeed, Ends> endsToReach = new HashMap<>();
@@ -40,11 +40,9 @@ final class Merge {
     private final Map<PartitionFeed, Long> readAsOfNanos = new HashMap<>();
     private @Nullable Ends latest;
     private @Nullable PartitionFeed awaited;
-    private MovedKeys movedKeys = new MovedKeys(List.of(), null);
-    private long fetches;
 
-    Merge(List<PartitionFeed> feeds, Horizon horizon, @Nullable KeysAhead ahead) {
-        this.ahead = ahead;
+    Merge(List<PartitionFeed> feeds, Horizon horizon, KeyOrder keys) {
+        this.keys = keys;
         this.feeds = feeds;
         this.horizon = horizon;
     }
@@ -60,21 +58,19 @@ final class Merge {
             endsToReach.putIfAbsent(feed, ends);
         }
         latest = ends;
-        if (ahead != null) {
-            ahead.onEnds(ends);
-        }
+        keys.onEnds(ends);
     }
 
     /** Offers each feed whose first message is due, and passes that message, until the taker declines one. */
     void drain(Predicate<PartitionFeed> taker) {
-        noteFetches();
+        keys.onFetched();
         PriorityQueue<PartitionFeed> queue = new PriorityQueue<>(ORDER);
         queue.addAll(feeds);
-        long knownAsOf = ahead == null ? Long.MAX_VALUE : ahead.knownAsOfNanos();
+        long knownAsOf = keys.knownAsOfNanos();
         long mostFetchedAt = knownAsOf;
         long mostWithKey = Long.MAX_VALUE;
         long mostWithout = Long.MAX_VALUE;
-        PartitionFeed hindmost = ahead == null ? null : ahead.awaited();
+        PartitionFeed hindmost = keys.awaited();
         PartitionFeed first = queue.poll();
         while (first != null) {
             if (!first.isWaiting()
@@ -87,7 +83,7 @@ final class Merge {
                 first = queue.poll();
                 continue;
             }
-            PartitionFeed due = movedKeys.firstFor(first);
+            PartitionFeed due = firstFor(first);
             if (!due.isWaiting() || due.fetchedAtNanos() > knownAsOf) {
                 hindmost = due;
                 break;
@@ -107,12 +103,17 @@ final class Merge {
         return awaited == null ? null : awaited.partition;
     }
 
-    private void noteFetches() {
-        long all = feeds.stream().mapToLong(PartitionFeed::fetches).sum();
-        if (all != fetches && feeds.size() > 1) {
-            movedKeys = new MovedKeys(feeds, ahead);
+    /** The feed that must go on before this one's first message may pass, or else this one. Times that contradict each other hold nothing up. */
+    private PartitionFeed firstFor(PartitionFeed feed) {
+        PartitionFeed due = feed;
+        for (int step = 0; step < feeds.size(); step++) {
+            PartitionFeed earlier = due.isWaiting() ? keys.withEarlierMessage(due) : due;
+            if (earlier.equals(due)) {
+                return due;
+            }
+            due = earlier;
         }
-        fetches = all;
+        return feed;
     }
 
     /** False if the taker declines it, or if its feed is neither the first nor in the queue, and so must wait. */

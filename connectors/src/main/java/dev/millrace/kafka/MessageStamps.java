@@ -31,15 +31,10 @@ final class MessageStamps {
      */
     static long[] of(List<Message> messages, Schema stream, Fields fields, long before, long watermark, long now) {
         Watermark rule = stream.watermark();
-        if (rule == null || !rule.followsData()) {
-            return withoutFastClocks(
-                    messages.stream().mapToLong(Message::timestamp).toArray(), now);
+        long[] stamps = asWritten(messages, stream, fields);
+        if (rule == null || areKafkas(stream)) {
+            return withoutFastClocks(stamps, now);
         }
-        long[] stamps = new long[messages.size()];
-        Arrays.fill(stamps, NONE);
-        IntStream.rangeClosed(0, stamps.length / MESSAGES_A_TASK)
-                .parallel()
-                .forEach(task -> read(messages, task * MESSAGES_A_TASK, stream, rule.column(), fields, stamps));
         Arrays.setAll(stamps, at -> rule.isLate(stamps[at], now, watermark) ? NONE : Math.min(stamps[at], now));
         long highest = Math.max(watermark, before);
         for (int at = 0; at < stamps.length; at++) {
@@ -48,6 +43,24 @@ final class MessageStamps {
             }
             highest = Math.max(highest, stamps[at]);
         }
+        return stamps;
+    }
+
+    static boolean areKafkas(Schema stream) {
+        return stream.watermark() == null || !stream.watermark().followsData();
+    }
+
+    /** Each message's own time, whatever those around it have. */
+    static long[] asWritten(List<Message> messages, Schema stream, Fields fields) {
+        Watermark rule = stream.watermark();
+        if (rule == null || areKafkas(stream)) {
+            return messages.stream().mapToLong(Message::timestamp).toArray();
+        }
+        long[] stamps = new long[messages.size()];
+        Arrays.fill(stamps, NONE);
+        IntStream.rangeClosed(0, stamps.length / MESSAGES_A_TASK)
+                .parallel()
+                .forEach(task -> read(messages, task * MESSAGES_A_TASK, stream, rule.column(), fields, stamps));
         return stamps;
     }
 

@@ -7,23 +7,30 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a key's own messages in the order of their own times, where they wait in several partitions. The partitions' order does
- * that by itself, except for a message that is out of order in its own.
+ * Orders a key's messages among those that the feeds hold. The partitions' order does that by itself, except for a message that is out of
+ * order in its own, so it indexes no others.
  */
-final class MovedKeys {
+final class MovedKeys implements KeyOrder {
     /** Only for the keys that have such a message. */
     private final Map<ByteBuffer, Map<PartitionFeed, ArrayDeque<Timed>>> waiting = new HashMap<>();
 
-    private final int feedCount;
-    private final @Nullable KeysAhead ahead;
+    private final List<PartitionFeed> feeds;
+    private long fetches;
 
-    /** For the messages that they hold now, and for the later ones if those are known. */
-    MovedKeys(List<PartitionFeed> feeds, @Nullable KeysAhead ahead) {
-        this.ahead = ahead;
-        feedCount = feeds.size();
+    MovedKeys(List<PartitionFeed> feeds) {
+        this.feeds = feeds;
+    }
+
+    @Override
+    public void onFetched() {
+        long all = feeds.stream().mapToLong(PartitionFeed::fetches).sum();
+        if (all == fetches || feeds.size() == 1) {
+            return;
+        }
+        fetches = all;
+        waiting.clear();
         Map<ByteBuffer, PartitionFeed> homes = new HashMap<>();
         feeds.forEach(feed -> feed.keysOutOfOrder().forEach(key -> homes.put(key, feed)));
         for (PartitionFeed feed : homes.isEmpty() ? List.<PartitionFeed>of() : feeds) {
@@ -43,22 +50,10 @@ final class MovedKeys {
         }
     }
 
-    /** The feed that must go on before this one's first message may pass, or else this one. Times that contradict each other hold nothing up. */
-    PartitionFeed firstFor(PartitionFeed feed) {
-        PartitionFeed due = feed;
-        for (int step = 0; step < feedCount && (ahead != null || !waiting.isEmpty()); step++) {
-            PartitionFeed earlier = due.isWaiting() ? withEarlierMessage(due) : due;
-            if (earlier.equals(due)) {
-                return due;
-            }
-            due = earlier;
-        }
-        return feed;
-    }
-
-    private PartitionFeed withEarlierMessage(PartitionFeed feed) {
+    @Override
+    public PartitionFeed withEarlierMessage(PartitionFeed feed) {
         Message head = feed.head();
-        if (head.hasKey()) {
+        if (!waiting.isEmpty() && head.hasKey()) {
             for (var other : waiting.getOrDefault(head.storedKey(), Map.of()).entrySet()) {
                 ArrayDeque<Timed> messages = other.getValue();
                 while (!messages.isEmpty()
@@ -71,6 +66,6 @@ final class MovedKeys {
                 }
             }
         }
-        return ahead == null ? feed : ahead.withEarlierMessage(head);
+        return feed;
     }
 }

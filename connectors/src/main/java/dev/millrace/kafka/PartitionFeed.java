@@ -75,11 +75,11 @@ final class PartitionFeed {
     /** Call it only when it {@link #wantsMore}. */
     void take(List<Message> fetched, Mark after, Schema stream, long watermark, long nowMs, long nowNanos) {
         long doubted = holdsAny() ? head().offset() : -1;
-        List<Message> all = new ArrayList<>(messages.subList(next, messages.size()));
+        List<Message> all = new ArrayList<>(held());
         all.addAll(fetched);
         messages = all;
         fetches++;
-        goesByKafkaTime = stream.watermark() == null || !stream.watermark().followsData();
+        goesByKafkaTime = MessageStamps.areKafkas(stream);
         stamps = MessageStamps.of(messages, stream, fields, highestPassed, watermark, nowMs);
         next = 0;
         end = after;
@@ -134,6 +134,10 @@ final class PartitionFeed {
             highest = Math.max(highest, stamps[at]);
         }
         return highest;
+    }
+
+    List<Message> held() {
+        return messages.subList(next, messages.size());
     }
 
     boolean holdsAny() {

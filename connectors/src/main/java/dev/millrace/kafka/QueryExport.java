@@ -197,19 +197,27 @@ public final class QueryExport {
             }
         }
         List<String> open = new ArrayList<>(queries);
+        Set<String> stored = new HashSet<>();
         KafkaAttempts.untilDone(
                 () -> {
                     try (Admin admin = brokers.admin();
                             KafkaConsumer<byte[], byte[]> consumer = brokers.consumer(1)) {
                         if (CursorTopic.existsFor(admin, topic)) {
                             CursorTopic cursors = new CursorTopic(admin, topic);
-                            Set<String> stored = cursors.read(consumer, true).keySet();
+                            stored.addAll(cursors.read(consumer, true).keySet());
                             open.removeIf(
                                     query -> cursors.hasEnded(query) && stored.contains(CursorTopic.keyOf(query)));
                         }
                     }
                 },
                 log);
+        for (String query : open) {
+            if (stored.contains(CursorTopic.keyOf(query)) && isUnknown(query)) {
+                throw new ConnectorFailure(
+                        "there is no query named " + query + " any more, and its cursor does not show its end."
+                                + " Its last results may not all have reached Kafka before they expired. To go on, leave it out");
+            }
+        }
         return open.isEmpty() ? List.of() : cursorsOfNow(open);
     }
 

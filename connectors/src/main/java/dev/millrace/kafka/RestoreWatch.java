@@ -12,6 +12,7 @@ import java.util.Set;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.Metric;
 import org.apache.kafka.common.TopicPartition;
 
 /**
@@ -19,21 +20,22 @@ import org.apache.kafka.common.TopicPartition;
  * connection outlasts a restore. So after each new one, a partition must show that it still has the last message that was read of it.
  */
 final class RestoreWatch {
-    private final SourceTopic topic;
     private final KafkaConsumer<byte[], byte[]> reader;
     private final KafkaConsumer<byte[], byte[]> scout;
     private final LastMessages stored;
+    private final CompactedOffsets compacted;
     private final Map<TopicPartition, Print> fetched = new HashMap<>();
     private final Set<TopicPartition> checked = new HashSet<>();
+    private List<? extends Metric> connectionCounts = List.of();
     private long connectionsAtCheck;
 
     /** It watches the reader's connections, and looks with the scout. */
     RestoreWatch(
-            SourceTopic topic,
             KafkaConsumer<byte[], byte[]> reader,
             KafkaConsumer<byte[], byte[]> scout,
-            LastMessages stored) {
-        this.topic = topic;
+            LastMessages stored,
+            CompactedOffsets compacted) {
+        this.compacted = compacted;
         this.scout = scout;
         this.stored = stored;
         this.reader = reader;
@@ -75,8 +77,12 @@ final class RestoreWatch {
     }
 
     private long connectionsMade() {
-        return reader.metrics().values().stream()
-                .filter(metric -> metric.metricName().name().equals("connection-creation-total"))
+        if (connectionCounts.isEmpty()) {
+            connectionCounts = reader.metrics().values().stream()
+                    .filter(metric -> metric.metricName().name().equals("connection-creation-total"))
+                    .toList();
+        }
+        return connectionCounts.stream()
                 .mapToLong(metric -> ((Number) metric.metricValue()).longValue())
                 .sum();
     }
@@ -124,7 +130,7 @@ final class RestoreWatch {
             Print there = found.get(partition);
             // A marker or an aborted message leaves a hole, but so does compaction.
             boolean isHole = there == null || there.offset() != print.offset();
-            if (isHole ? !Topics.isCompacted(topic.admin(), topic.name()) : !print.equals(there)) {
+            if (isHole ? !compacted.include(partition, print.offset()) : !print.equals(there)) {
                 differing.add(partition);
             }
         });

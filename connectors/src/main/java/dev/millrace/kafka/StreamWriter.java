@@ -116,6 +116,16 @@ final class StreamWriter {
         return new Source(rows, source + READ_THROUGH);
     }
 
+    /** For {@link KeyMoves}. */
+    Source keysSettled() {
+        return new Source(rows, source + ":keys-settled");
+    }
+
+    /** For {@link CompactedOffsets}. */
+    Source compactedUpTo(int partition) {
+        return new Source(rows, source + ":" + partition + ":compacted");
+    }
+
     LastMessages lastMessages() {
         return lastMessages;
     }

@@ -24,10 +24,9 @@ final class TombstoneWatch {
     private final Source readThrough;
     private final LongSupplier clusterTimeMs;
 
-    /** The least that the topic has had, and whether it has been compacted, since this began. */
+    /** The least that the topic has had since this began. */
     private long retentionMs = Long.MAX_VALUE;
 
-    private boolean isCompacted;
     private long lookedAtMs;
 
     /** Where the partitions ended at {@link #askedAtMs}. Empty while no note is due. */
@@ -57,9 +56,10 @@ final class TombstoneWatch {
         return watch;
     }
 
+    /** For a hole that compaction may have made. */
     boolean mayHaveMissedAny() {
         lookAtSettings();
-        return isCompacted && ageMs() > retentionMs;
+        return ageMs() > retentionMs;
     }
 
     void startAfresh() {
@@ -85,7 +85,6 @@ final class TombstoneWatch {
         if (Math.abs(clusterTimeMs.getAsLong() - lookedAtMs) > RECHECK_MS) {
             String retention = Topics.setting(topic.admin(), topic.name(), TopicConfig.DELETE_RETENTION_MS_CONFIG);
             retentionMs = Math.min(retentionMs, Long.parseLong(retention));
-            isCompacted |= Topics.isCompacted(topic.admin(), topic.name());
             lookedAtMs = clusterTimeMs.getAsLong();
         }
     }

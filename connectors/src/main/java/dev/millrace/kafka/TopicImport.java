@@ -32,7 +32,7 @@ public record TopicImport(
                         SourceTopic source = SourceTopic.find(admin, topic);
                         StreamWriter writer = new StreamWriter(source, target, skipsLost);
                         try (KafkaConsumer<byte[], byte[]> consumer = brokers.consumer(source.partitionCount());
-                                KafkaConsumer<byte[], byte[]> scout = brokers.consumer(source.partitionCount())) {
+                                KafkaConsumer<byte[], byte[]> scout = brokers.scout(source.partitionCount())) {
                             new TopicReader(this, source, consumer, scout, writer, log)
                                     .run(brokers.hasGroup(), () -> last.set(writer));
                         }

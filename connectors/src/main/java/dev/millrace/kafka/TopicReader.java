@@ -34,9 +34,6 @@ final class TopicReader {
     private static final long RECHECK_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long REPORT_WAIT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-    /** By default, a producer learns of a new partition within this time. Its keys move then. */
-    private static final long KEYS_MOVE_NANOS = TimeUnit.MINUTES.toNanos(5);
-
     private final TopicImport job;
     private final SourceTopic topic;
     private final KafkaConsumer<byte[], byte[]> consumer;
@@ -47,11 +44,18 @@ final class TopicReader {
     private final StreamWriter writer;
     private final Consumer<String> log;
     private final RestoreWatch restores;
+    private final CompactedOffsets compacted;
+    private final KeyMoves keyMoves;
 
     /** By partition. */
     private final List<PartitionFeed> feeds = new ArrayList<>();
 
-    private Merge merge = new Merge(feeds, Merge.Horizon.UNLIMITED, null);
+    private KeyOrder keys = new MovedKeys(feeds);
+    private Merge merge = new Merge(feeds, Merge.Horizon.UNLIMITED, keys);
+    private boolean isScouting;
+
+    /** As it was last described. Null before the first takeover. */
+    private @Nullable Schema described;
 
     /** Null unless the stream has a watermark. */
     private @Nullable Progress progress;
@@ -63,9 +67,6 @@ final class TopicReader {
 
     /** Null if it fills a table. */
     private @Nullable CompactionWatch compaction;
-
-    /** Null unless it fills a table from several partitions. */
-    private @Nullable KeysAhead keysAhead;
 
     private long keysMoveUntilNanos = System.nanoTime();
     private long recheckedAtNanos = System.nanoTime();
@@ -85,7 +86,9 @@ final class TopicReader {
         this.scout = scout;
         this.writer = writer;
         this.log = log;
-        restores = new RestoreWatch(topic, consumer, scout, writer.lastMessages());
+        compacted = new CompactedOffsets(topic, writer::compactedUpTo);
+        keyMoves = new KeyMoves(writer.keysSettled(), feeds);
+        restores = new RestoreWatch(consumer, scout, writer.lastMessages(), compacted);
     }
 
     /**
@@ -142,10 +145,13 @@ final class TopicReader {
                     "the start of the new one");
         }
         Schema schema = writer.stream().schema();
+        described = schema;
+        compacted.load(feeds.size());
+        keyMoves.load();
         tombstones = schema.isTable()
                 ? TombstoneWatch.load(topic, writer.readThrough(), isNew, writer::clusterTimeMs)
                 : null;
-        compaction = schema.isTable() ? null : new CompactionWatch(topic, writer::clusterTimeMs);
+        compaction = schema.isTable() ? null : new CompactionWatch(topic, compacted, writer::clusterTimeMs);
         markNewPartitions();
         writer.adoptTopic();
         Watermark rule = schema.watermark();
@@ -155,11 +161,16 @@ final class TopicReader {
         feeds.forEach(this::seek);
     }
 
+    /** A table would keep an older change for good, so it looks ahead even for producers that spread a key over the partitions. */
     private void mergeAfresh() {
-        keysAhead = tombstones != null && feeds.size() > 1
-                ? new KeysAhead(feeds, Runtime.getRuntime().maxMemory() / 3)
-                : null;
-        merge = new Merge(feeds, progress == null ? Merge.Horizon.UNLIMITED : progress, keysAhead);
+        keys = feeds.size() > 1 && (tombstones != null || keyMoves.mayBeUnread())
+                ? new KeysAhead(
+                        feeds,
+                        new BacklogScout(
+                                job, scout, () -> Objects.requireNonNull(described), Duration.ofMillis(POLL_MS)),
+                        Runtime.getRuntime().maxMemory() / 3)
+                : new MovedKeys(feeds);
+        merge = new Merge(feeds, progress == null ? Merge.Horizon.UNLIMITED : progress, keys);
     }
 
     /** Of the quiet partitions, one that has no leader must not hold up the others. */
@@ -188,7 +199,7 @@ final class TopicReader {
             return;
         }
         if (unmarked.size() < feeds.size()) {
-            keysMoveUntilNanos = System.nanoTime() + KEYS_MOVE_NANOS;
+            keysMoveUntilNanos = System.nanoTime() + KeyMoves.LAST_NANOS;
         }
         boolean isFirstStart = writer.mark(0).equals(Mark.NONE) && !writer.topicWasReplaced();
         Map<TopicPartition, Mark> starts = new HashMap<>();
@@ -206,7 +217,7 @@ final class TopicReader {
         boolean moved = false;
         while (true) {
             // What waits for the partition that has just run dry may be able to pass it.
-            ConsumerRecords<byte[], byte[]> polled = poll(moved || isScouting() ? 0 : Math.min(POLL_MS, untilLookMs()));
+            ConsumerRecords<byte[], byte[]> polled = poll(moved || isScouting ? 0 : Math.min(POLL_MS, untilLookMs()));
             boolean hasWork = !polled.nextOffsets().isEmpty() || feeds.stream().anyMatch(PartitionFeed::holdsAny);
             boolean isDue = System.nanoTime() - recheckedAtNanos > RECHECK_NANOS;
             boolean looks = untilLookMs() == 0;
@@ -219,6 +230,7 @@ final class TopicReader {
             if (looks && progress != null) {
                 look(progress, partitions);
             }
+            isScouting = false;
             moved = hasWork && write(polled, partitions);
             writer.showSignOfLife(progress);
             writer.shortfall().report(log);
@@ -228,6 +240,7 @@ final class TopicReader {
             if (isDue) {
                 recheckedAtNanos = System.nanoTime();
                 report(showsProgress);
+                writer.whileBusy(compacted::follow);
                 if (tombstones != null) {
                     tombstones.follow(feeds.stream().map(feed -> feed.partition).toList(), writer::mark);
                 }
@@ -299,6 +312,7 @@ final class TopicReader {
     private boolean write(ConsumerRecords<byte[], byte[]> polled, List<TopicPartitionInfo> partitions) {
         StreamDescription stream = writer.stream();
         Schema schema = stream.schema();
+        described = schema;
         long watermark = stream.onTime() == null ? 0 : stream.onTime().from();
         long nowMs = writer.clusterTimeMs();
         long nowNanos = System.nanoTime();
@@ -311,30 +325,34 @@ final class TopicReader {
         if (progress != null) {
             progress.onFetched(watermark, nowNanos);
         }
-        if (keysAhead != null) {
-            keysAhead.see(polled);
-        }
         if (merge.needsEnds()) {
-            endsToMergeBy(partitions, schema.isTable()).ifPresent(merge::onEnds);
+            endsToMergeBy(partitions, schema.isTable()).ifPresent(ends -> {
+                merge.onEnds(ends);
+                keyMoves.onEnds(ends);
+            });
         }
-        if (keysAhead != null && isScouting()) {
-            keysAhead.see(scoutFrom(keysAhead.unseen()));
+        isScouting = keys.lookOn();
+        if (keys.isFull()) {
+            onTooManyKeys(schema);
+        }
+        if (!schema.isTable() && (keys.isFull() || keyMoves.haveJustBeenRead())) {
+            keyMoves.noteAsRead();
+            mergeAfresh();
         }
         return writer.write(merge, feeds, schema, progress);
     }
 
-    private boolean isScouting() {
-        return keysAhead != null && !keysAhead.unseen().isEmpty();
-    }
-
-    private ConsumerRecords<byte[], byte[]> scoutFrom(Map<TopicPartition, Long> offsets) {
-        scout.assign(offsets.keySet());
-        offsets.forEach(scout::seek);
-        return scout.poll(Duration.ofMillis(POLL_MS));
+    private void onTooManyKeys(Schema schema) {
+        String fault =
+                "The backlog has too many keys to keep in order on this heap. Give it more, as with MILLRACE_OPTS=-Xmx4g";
+        if (schema.isTable()) {
+            throw new ConnectorFailure(fault);
+        }
+        onLoss(fault, "here, though a key that has changed partition may have its rows out of order");
     }
 
     private void onHole(PartitionFeed feed, long offset) {
-        if (tombstones != null && tombstones.mayHaveMissedAny()) {
+        if (tombstones != null && compacted.include(feed.partition, offset) && tombstones.mayHaveMissedAny()) {
             onLoss(
                     "Kafka has compacted " + feed.partition
                             + " where it lay unread for longer than delete.retention.ms, so " + job.stream()
@@ -378,7 +396,7 @@ final class TopicReader {
                 "offset " + next);
         writer.jumpTo(Map.of(feed.partition.partition(), Mark.at(next)));
         seek(feed);
-        if (keysAhead != null) {
+        if (keys instanceof KeysAhead) {
             // What was seen of the lost messages no longer holds.
             feeds.forEach(this::seek);
             mergeAfresh();
@@ -390,6 +408,7 @@ final class TopicReader {
             throw new ConnectorFailure(loss + ". To go on from " + wayOn + ", start with --skip-lost");
         }
         log.accept(loss + ". Going on from " + wayOn);
+        job.target().reportLoss(0, log); // Nothing shows when a message was written that Kafka no longer has.
     }
 
     private long nextThatIsLeft(PartitionFeed feed, OffsetOutOfRangeException gone) {

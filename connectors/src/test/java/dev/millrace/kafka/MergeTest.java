@@ -50,7 +50,7 @@ class MergeTest {
     private final List<Integer> late = new ArrayList<>();
     private Watermark rule = new Watermark(0, true, 0, 60_000, 1000L * DAY);
     private Progress progress = Progress.of(rule, feeds);
-    private Merge merge = new Merge(feeds, progress, null);
+    private Merge merge = new Merge(feeds, progress, new MovedKeys(feeds));
     private boolean hasKeys;
     private boolean passesAPartition;
     private boolean answers = true;
@@ -454,7 +454,7 @@ class MergeTest {
     private void followTheClock() {
         rule = new Watermark(0, false, 4000, 60_000, 1000L * DAY);
         progress = Progress.of(rule, feeds);
-        merge = new Merge(feeds, progress, null);
+        merge = new Merge(feeds, progress, new MovedKeys(feeds));
     }
 
     private void send(int partition, int... seconds) {

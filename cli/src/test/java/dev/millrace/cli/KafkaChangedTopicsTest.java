@@ -1,0 +1,128 @@
+package dev.millrace.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.config.ConfigResource;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A topic gets another policy or more partitions while {@code kafka in} is away. */
+@SuppressWarnings("FutureReturnValueIgnored") // A message that is not sent shows as a missing row.
+class KafkaChangedTopicsTest extends KafkaFixture {
+    @Test
+    void whatWasCompactedUnderAnEarlierPolicyIsNoRestore() throws Exception {
+        client.sql("CREATE TABLE poles (id BIGINT PRIMARY KEY)");
+
+        assertThat(outputAfterCompaction("poles")).doesNotContain("--skip-lost");
+    }
+
+    @Test
+    void butAStreamIsToldOfIt() throws Exception {
+        client.sql("CREATE STREAM pulses (id BIGINT)");
+
+        assertThat(outputAfterCompaction("pulses")).contains("compaction may have deleted rows of pulses");
+    }
+
+    /** The key's first row is behind several fetches from a meter whose clock is 10 s fast. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {"plain | ''", "timed | , WATERMARK FOR ts AS ts - INTERVAL '1' MINUTE"})
+    void aStreamKeepsTheOrderOfAKeyThatMoves(String name, String watermark) throws Exception {
+        client.sql("CREATE STREAM " + name + " (id BIGINT, ts TIMESTAMP" + watermark + ")");
+        createTopics(1, name);
+        Path smallFetches = Files.writeString(dir.resolve("small.properties"), "max.partition.fetch.bytes=20000");
+        ChildJvm connector = connector("in", name, "--topic=" + name, "--settings=" + smallFetches);
+        connector.awaitOutput("Reading");
+        connector.close();
+        addPartitions(name, 2);
+        try (KafkaProducer<String, String> producer = broker.producer(Map.of())) {
+            for (int n = 0; n < 3_000; n++) {
+                producer.send(reading(name, 0, "fast", 0, YEAR_2020 + 10_000 + n));
+            }
+            producer.send(reading(name, 0, "moving", 1, YEAR_2020 + 3_001));
+            producer.send(reading(name, 1, "moving", 2, YEAR_2020 + 3_002));
+        }
+
+        connector.start();
+        await(() -> Logs.sizeOf(client, name) == 3_002);
+
+        assertThat(Logs.column(client, name, "id"))
+                .filteredOn(id -> !id.equals(0L))
+                .containsExactly(1L, 2L);
+    }
+
+    @Test
+    void aBacklogWithTooManyKeysSaysWhatToDo() throws Exception {
+        client.sql("CREATE STREAM events (id BIGINT); CREATE TABLE things (id BIGINT PRIMARY KEY)");
+        createTopics(2, "events");
+        try (KafkaProducer<String, String> producer = broker.producer(Map.of())) {
+            for (int n = 0; n < 6_000; n++) {
+                producer.send(new ProducerRecord<>("events", n + " ".repeat(10_000), "{\"id\": " + n + "}"));
+            }
+        }
+
+        onSmallHeap("events").assertExits(1, "MILLRACE_OPTS=-Xmx");
+        onSmallHeap("things", "--skip-lost").assertExits(1, "MILLRACE_OPTS=-Xmx");
+        stopConnectors();
+        onSmallHeap("events", "--skip-lost");
+        await(() -> Logs.sizeOf(client, "events") == 6_000);
+    }
+
+    private ChildJvm onSmallHeap(String... arguments) throws Exception {
+        String[] command = command(Stream.concat(Stream.of("in", "--topic=events"), Stream.of(arguments))
+                .toArray(String[]::new));
+        ChildJvm connector = new ChildJvm(
+                Files.createTempFile(dir, "small", ".log"), List.of("-Xmx160m"), Millrace.class.getName(), command);
+        connectors.add(connector);
+        return connector;
+    }
+
+    private static ProducerRecord<String, String> reading(String topic, int partition, String key, int id, long time) {
+        return new ProducerRecord<>(topic, partition, time, key, "{\"id\": " + id + ", \"ts\": " + time + "}");
+    }
+
+    /** Compaction takes the last message that was read and the next one, and is then turned off. */
+    private String outputAfterCompaction(String name) throws Exception {
+        KafkaBroker.create(
+                admin,
+                new NewTopic(name, 1, (short) 1)
+                        .configs(Map.of(
+                                "cleanup.policy", "compact", "segment.ms", "1", "min.cleanable.dirty.ratio", "0")));
+        send(name, 0, "1", "{\"id\": 1}");
+        ChildJvm connector = connector("in", name, "--topic=" + name);
+        await(() -> Logs.sizeOf(client, name) == 1);
+        stopConnectors();
+        try (KafkaConsumer<String, String> consumer = broker.consumer(name)) {
+            await(() -> {
+                send(name, 0, "1", "{\"id\": 1}");
+                consumer.seekToBeginning(consumer.assignment());
+                var messages = consumer.poll(Duration.ofSeconds(1)).iterator();
+                return messages.hasNext() && messages.next().offset() > 1;
+            });
+        }
+        AlterConfigOp delete = new AlterConfigOp(new ConfigEntry("cleanup.policy", "delete"), AlterConfigOp.OpType.SET);
+        admin.incrementalAlterConfigs(Map.of(new ConfigResource(ConfigResource.Type.TOPIC, name), List.of(delete)))
+                .all()
+                .get();
+
+        try (connector) {
+            connector.start();
+            await(() -> Logs.sizeOf(client, name) > 1 || connector.output().contains("--skip-lost"));
+            return connector.output();
+        }
+    }
+}

@@ -1,0 +1,34 @@
+package dev.millrace.kafka;
+
+import org.jspecify.annotations.Nullable;
+
+/** Keeps a key's messages in the order of their own times, where they lie in several partitions. */
+interface KeyOrder {
+    /** Call it before any message passes that the feeds have fetched since. */
+    void onFetched();
+
+    /** Another feed that must go on before this one's first message passes, or else this one. */
+    PartitionFeed withEarlierMessage(PartitionFeed feed);
+
+    default void onEnds(Ends ends) {}
+
+    /** Looks at more of what the feeds have no room for. Returns whether there was any such. */
+    default boolean lookOn() {
+        return false;
+    }
+
+    /** It knows all that it needs of what the topic had at this time. */
+    default long knownAsOfNanos() {
+        return Long.MAX_VALUE;
+    }
+
+    /** The first that has yet to be seen to its end. */
+    default @Nullable PartitionFeed awaited() {
+        return null;
+    }
+
+    /** Whether it takes more memory than it may. */
+    default boolean isFull() {
+        return false;
+    }
+}
