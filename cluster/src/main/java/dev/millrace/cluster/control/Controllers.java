@@ -86,6 +86,11 @@ public final class Controllers implements Control {
         return placement.isSettled() && voters.isSettled();
     }
 
+    /** See {@link PlacementController#problems}. */
+    public List<String> placementProblems() {
+        return placement.problems();
+    }
+
     /** See {@link PlacementController#stuckForks}. */
     public List<ShardId> stuckForks() {
         return placement.stuckForks();

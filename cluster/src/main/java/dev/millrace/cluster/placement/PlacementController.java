@@ -49,6 +49,7 @@ public final class PlacementController {
     private final Backlogs backlogs;
     private final DiskHogs diskHogs;
     private final StuckForks stuck;
+    private List<String> awaitingRoom = List.of();
 
     /** Shards leave a node that is {@code evicted} for being slow. */
     public PlacementController(ClusterView view, Evidence evidence, Predicate<Member> evicted, long workBudget) {
@@ -102,7 +103,16 @@ public final class PlacementController {
             moves.ofFoundingShards().forEach(orders::make);
             moves.ofForks(member -> rooms.isCrowded(member) || diskHogs.isAvoided(member))
                     .forEach(orders::make);
+            awaitingRoom = moves.awaitingRoom();
         }
+    }
+
+    /** What keeps shards from moving, as of the last review. */
+    public List<String> problems() {
+        return awaitingRoom.stream()
+                .map(address -> "Some shards stay on " + address
+                        + ", since no other node has room for their windows. Add nodes or memory, or drop queries.")
+                .toList();
     }
 
     /** Whether every founding partition has its full number of nodes, and none is about to move. */

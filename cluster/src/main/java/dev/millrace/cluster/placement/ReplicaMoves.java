@@ -1,5 +1,6 @@
 package dev.millrace.cluster.placement;
 
+import java.util.TreeSet;
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
@@ -31,12 +32,15 @@ final class ReplicaMoves {
     private final ClusterView view;
     private final Evidence evidence;
     private final NodeLoads loads;
+    private final Headroom headroom;
+    private final Set<String> awaitingRoom = new TreeSet<>();
     private final List<Change.ReplicasChanged> steps = new ArrayList<>();
 
     ReplicaMoves(ClusterView view, Evidence evidence, Predicate<Member> evicted, Backlogs backlogs) {
         this.view = view;
         this.evidence = evidence;
         loads = new NodeLoads(view);
+        headroom = new Headroom(view, evidence);
         view.members().stream().filter(evicted).forEach(member -> loads.add(member, NodeLoads.AVOIDED));
         view.members().stream().filter(backlogs::includes).forEach(member -> loads.add(member, NodeLoads.BACKLOGGED));
     }
@@ -75,6 +79,11 @@ final class ReplicaMoves {
         return steps;
     }
 
+    /** The addresses of the nodes that some replica should leave, and could if another had room. Call it last. */
+    List<String> awaitingRoom() {
+        return List.copyOf(awaitingRoom);
+    }
+
     /** One that is being added is last, and is behind through no fault of its own. */
     private Stream<Member> trailingReplicas(Fork fork) {
         List<NodeReport.ShardProgress> standings = evidence.standings(fork.shard(), view);
@@ -95,13 +104,14 @@ final class ReplicaMoves {
         if (before.size() < Redundancy.copies(view)) {
             after = fill(view, before, loads, weight);
         } else if (before.size() == Redundancy.copies(view)) {
-            after = exchange(before, weight, forLoad);
+            after = exchange(partition, before, weight, forLoad);
         } else if (before.stream().filter(member -> !isGone(member)).count() < Redundancy.holdersNeeded(view)) {
             after = fillTo(before.size() + 1, view, before, loads, weight);
         } else {
             after = removeIfSafe(before, shards, weight);
         }
         if (!after.equals(before)) {
+            after.stream().filter(member -> !before.contains(member)).forEach(member -> headroom.add(member, partition));
             steps.add(new Change.ReplicasChanged(
                     partition, after.stream().map(Member::id).toList()));
         }
@@ -138,7 +148,7 @@ final class ReplicaMoves {
         return safe && (Candidates.isUnfit(leaving, evidence) || holding == next.size()) ? next : replicas;
     }
 
-    private List<Member> exchange(List<Member> replicas, int weight, boolean forLoad) {
+    private List<Member> exchange(int partition, List<Member> replicas, int weight, boolean forLoad) {
         if (replicas.isEmpty()) {
             return replicas;
         }
@@ -150,7 +160,12 @@ final class ReplicaMoves {
         }
         List<Member> next = new ArrayList<>(replicas);
         next.remove(leaving);
-        Member added = Candidates.best(view, next, replicas, loads);
+        Member added = Candidates.best(view, next, headroom.unableToReplace(leaving, partition), loads);
+        if (added == null
+                && Candidates.isUnfit(leaving, evidence)
+                && Candidates.best(view, next, replicas, loads) != null) {
+            awaitingRoom.add(leaving.address());
+        }
         // A node that is still warming up would be handed a primary's work, only to even out the load.
         boolean isTooSoon = added != null
                 && view.isDegraded(added)

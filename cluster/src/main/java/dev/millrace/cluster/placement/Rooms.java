@@ -92,18 +92,20 @@ final class Rooms {
     }
 
     private boolean canMoveAny(Room room) {
+        Headroom headroom = new Headroom(view, evidence);
         return room.shards.stream()
                 .filter(progress -> view.shardMap().fork(progress.shard()) != null
                         && progress.usage().stateBytes() > 0)
-                .map(progress -> view.replicaMembers(progress.shard().partition()))
-                .anyMatch(replicas -> {
+                .map(progress -> progress.shard().partition())
+                .anyMatch(partition -> {
+                    List<Member> replicas = view.replicaMembers(partition);
                     Member leaving = Candidates.worst(replicas, evidence, Comparator.comparing(this::isCrowded));
                     List<Member> staying = replicas.stream()
                             .filter(member -> !member.equals(leaving))
                             .toList();
                     Member added = replicas.size() > ClusterView.COPIES
                             ? replicas.get(replicas.size() - 1)
-                            : Candidates.best(view, staying, replicas, Comparator.comparing(this::isCrowded));
+                            : Candidates.best(view, staying, headroom.unableToReplace(leaving, partition), Comparator.comparing(this::isCrowded));
                     return added != null
                             && !isCrowded(added)
                             && Candidates.isBetter(added, leaving, staying, evidence, true);

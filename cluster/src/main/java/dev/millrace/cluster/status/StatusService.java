@@ -232,6 +232,7 @@ public final class StatusService {
     private List<String> problems(List<ShardId> shortForks) {
         List<String> problems = new ArrayList<>();
         problems.addAll(Redundancy.problems(view));
+        problems.addAll(control.placementProblems());
         if (!shortForks.isEmpty()) {
             problems.add("Forks that are short of copies: " + shortForks.size() + ", such as " + shortForks.get(0)
                     + ". Stop no further node until they are whole.");
