@@ -69,8 +69,9 @@ final class MovesWithoutRoomTest {
         scene.sql(
                 0,
                 IntStream.range(0, ALARMS)
-                        .mapToObj(n -> "CREATE ALARM a%d ON s PER id WHERE id BETWEEN %d AND %d RAISE WHEN SILENT FOR 1 HOUR"
-                                .formatted(n, n * KEYS, (n + 1) * KEYS - 1))
+                        .mapToObj(n ->
+                                "CREATE ALARM a%d ON s PER id WHERE id BETWEEN %d AND %d RAISE WHEN SILENT FOR 1 HOUR"
+                                        .formatted(n, n * KEYS, (n + 1) * KEYS - 1))
                         .collect(Collectors.joining(";")));
         for (long first = 0; first < ALARMS * KEYS && meanShare() < share; first += 500) {
             scene.await(scene.ingest(0, LongStream.range(first, first + 500)));

@@ -1,6 +1,7 @@
 package dev.millrace.cli.local;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import dev.millrace.client.MillraceClient;
 import dev.millrace.server.runtime.FreePorts;
@@ -22,6 +23,7 @@ class ThrowawayClusterTest {
     @Test
     void itTakesTheWarmUpLoadAndLeavesNothingBehind() {
         AtomicInteger rounds = new AtomicInteger();
+        AtomicInteger queries = new AtomicInteger();
 
         Optional<Throwable> failure = ThrowawayCluster.use(null, cluster -> {
             urls.addAll(cluster.urls());
@@ -31,11 +33,12 @@ class ThrowawayClusterTest {
                         cluster,
                         Duration.ofMinutes(5),
                         () -> rounds.incrementAndGet() <= 650 || countQueries(client) <= 1_000);
-                assertThat(countQueries(client)).isGreaterThan(1_000);
+                queries.set(countQueries(client));
             }
         });
 
-        assertThat(failure).isEmpty();
+        failure.ifPresent(cause -> fail("a node or the load failed", cause));
+        assertThat(queries).hasValueGreaterThan(1_000);
         assertNothingIsLeft();
     }
 

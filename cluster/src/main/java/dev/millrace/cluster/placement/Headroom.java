@@ -37,7 +37,9 @@ final class Headroom {
             }
             bytesByPartition.merge(shard.partition(), largestBytes, Long::sum);
         }
-        bytesByPartition.keySet().forEach(partition -> view.replicaMembers(partition).forEach(member -> add(member, partition)));
+        bytesByPartition
+                .keySet()
+                .forEach(partition -> view.replicaMembers(partition).forEach(member -> add(member, partition)));
     }
 
     void add(Member member, int partition) {

@@ -1,6 +1,5 @@
 package dev.millrace.cluster.placement;
 
-import java.util.TreeSet;
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -111,7 +111,9 @@ final class ReplicaMoves {
             after = removeIfSafe(before, shards, weight);
         }
         if (!after.equals(before)) {
-            after.stream().filter(member -> !before.contains(member)).forEach(member -> headroom.add(member, partition));
+            after.stream()
+                    .filter(member -> !before.contains(member))
+                    .forEach(member -> headroom.add(member, partition));
             steps.add(new Change.ReplicasChanged(
                     partition, after.stream().map(Member::id).toList()));
         }

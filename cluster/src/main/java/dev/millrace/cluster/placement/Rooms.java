@@ -105,7 +105,11 @@ final class Rooms {
                             .toList();
                     Member added = replicas.size() > ClusterView.COPIES
                             ? replicas.get(replicas.size() - 1)
-                            : Candidates.best(view, staying, headroom.unableToReplace(leaving, partition), Comparator.comparing(this::isCrowded));
+                            : Candidates.best(
+                                    view,
+                                    staying,
+                                    headroom.unableToReplace(leaving, partition),
+                                    Comparator.comparing(this::isCrowded));
                     return added != null
                             && !isCrowded(added)
                             && Candidates.isBetter(added, leaving, staying, evidence, true);
