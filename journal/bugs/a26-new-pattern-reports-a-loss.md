@@ -7,11 +7,12 @@
 **Cause.** The input marks its first windows for its own start. Such a mark may hide a match as a real gap does, and results do not tell the two apart.
 
 **Fix.** A pattern's start now includes that of its new inputs, through their first whole window. `StartMarks.settledFrom` says where that ends, both for the notice and for the marks of the results above, which last that much longer.
-New sessions no longer mark their second gap as a real one ([M4](m4-alarm-holds-back-for-new-sessions.md)). So there is no notice if each key reports once a window.
+So there is no notice if each key reports once a window. That holds only for steps that are as new as the input, which a tester saw that the first form of this fix did not check.
+Sessions on a stream with no earlier record have no marks for their start, and so give no notice either.
 
-**Cost.** A match that would have begun in that one window has no notice, like one that began before the query, even if a counter really fell there. The window itself still has its `lost` line.
+**Cost.** A match that would have begun in that one window has no notice, like one that began before the query, even if a counter really fell there. The window itself still has its `lost` line. `DoubtPropertyTest` excuses that window.
 
-**Still open.** On a stream that has had records, a key whose first reading comes later still gives the notice. That is the usual case for a `LAG` with no window, and for a new meter.
+**Still open.** On a stream that has had records, a key whose first reading comes later still gives the notice. That is the usual case for a `LAG` with no window, and for a new meter. So does a session that began in its first gap, as in [M4](m4-alarm-holds-back-for-new-sessions.md).
 
 It has no fix short of reading the log from before the query. Take two runs that differ only in a meter's last reading before the `CREATE`. In one, its first step would have begun a match, which is missing and must be told. In the other it would not.
 The query sees the same records in both.

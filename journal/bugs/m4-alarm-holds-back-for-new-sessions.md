@@ -13,13 +13,17 @@ The same mistake was in the `lost` lines that a `SESSION` gave for one gap after
 
 An earlier attempt only made the alarm give `lost` lines while it held back. A third kind of mark in results would have changed stored windows, the log and every operator.
 
-**The second gap.** A model testing this fix showed that a busy new `SESSION` held the alarm back in its second gap, with `lost` lines. Release 0.4.0 misses that outage too, and has no line. A session that began in the first gap was marked by the engine,
-and the layers above took that for a real gap. `StartDoubted` now lasts two gaps, and the engine leaves to it the sessions that end by then. If the stream had no record before the query, no session is marked for its start, since none can lack a row.
-Sessions that were created before level 8 keep their marks.
+**The second gap.** A model testing this fix showed that a busy new `SESSION` holds the alarm back in its second gap, with `lost` lines. Release 0.4.0 misses that outage too, and has no line. A session that began in the first gap is marked by the engine,
+and the layers above take that for a real gap. If the stream had no record before the query, no session can lack a row, and none is now marked for its start. Sessions that were created before level 8 keep their marks.
 
-**Still open.** On a stream that has had records, a session that began in the first gap and outlasts the second may really be short. Its window has an ordinary mark, in which the alarm holds back for every key, with a `lost` line.
-Keeping `StartDoubted` open until the last such session ends would mark every window for good if one key never rests. What is left is the third kind of mark, through results, pieces of derived streams, checkpoints and every operator. It was designed, and not built.
+**Still open** on a stream that has had records, where such a session may really be short.
 
-**Cost.** An alarm on too few sessions may raise in their first two gaps, with the mark. An empty window there has no line, like an empty partial one. That now includes one whose short session a condition left out, so `DoubtPropertyTest` excuses two gaps where it excused one.
+| Option | Why not |
+|---|---|
+| Lengthen `StartDoubted` to two gaps, and leave to it the sessions that end by then | It landed, and the alarm raised. But a tester showed that a short session which `HAVING` leaves out then had no `lost` line. A missing warning is worse, so it was undone. Nor did it help with longer sessions |
+| Keep the marks, and let no alarm hold back in those two gaps | A real stall would then raise false alarms |
+| A third kind of mark, with `lost` lines and no holding back | This is the real fix. It must pass through results, pieces of derived streams, checkpoints and every operator, and has not been built |
+
+**Cost.** An alarm on too few sessions may raise in their first gap, with the mark. An empty window there has no line, like an empty partial one.
 
 **Tests.** `WhereFeaturesMeetTest.anAlarmDoesNotHoldBackForNewSessionsBesideItsKeys` and the one after it, and the first three of `OwnStartMarksTest`. The second of those is expected to fail.

@@ -72,14 +72,13 @@ public interface WindowShard {
     void markMissed(long queryId, List<Gap> stamps);
 
     /**
-     * The query has just been added. The results that it reads with stamps before this may lack sessions or matches that began before a query
+     * The query reads results, and has just been added. Those with stamps before this may lack sessions or matches that began before a query
      * under it. Whoever shows its windows marks those that start before then, so no alarm holds back for them. The shard marks only the
      * later results that rest on them. No checkpoint keeps this.
      *
-     * @param markedFrom where those later results begin. It holds too for the query's sessions that may have begun before it did, and is
-     *     {@link dev.millrace.engine.time.MissedStamps#NO_PAST} if none can have
+     * @param before 0 says that no record came before the query, which may then read a stream too
      */
-    void doubtStart(long queryId, long before, long markedFrom);
+    void doubtStart(long queryId, long before);
 
     /** Marks the stream's windows on {@code accepted_at} that overlap the span, and holds no alarm back. It comes as a {@link #gap} does. */
     void markDelay(int streamId, Gap span);

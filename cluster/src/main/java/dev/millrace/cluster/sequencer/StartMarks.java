@@ -31,20 +31,19 @@ final class StartMarks {
         if (stream == null) {
             return query.completeFrom();
         }
-        long whole = Math.max(stream.completeFrom(), view.derived().doubtedBefore(streamId));
-        long settled = Math.max(whole, query.completeFrom());
+        long settled = Math.max(query.completeFrom(), view.derived().doubtedBefore(streamId));
         for (int input = 0; input < stream.lives().length; input++) {
             QueryInfo read = stream.input(input, view.catalog());
-            if (read != null && OwnMarks.lieUnder(read, view)) {
+            if (read != null && !read.registration().takesOver() && OwnMarks.beganWith(read, view)) {
                 WindowGrid grid = WindowGrid.of(
                         stream.plan().inputs().get(input).cadence().asRead());
-                settled = Math.max(settled, grid.firstEndAfter(whole));
+                settled = Math.max(settled, grid.firstEndAfter(grid.lastPartialEnd(read.completeFrom())));
             }
         }
         return settled;
     }
 
-    /** The streams under it must have had theirs. A stream of sessions always has one, since they go by it for their own marks. */
+    /** The streams under it must have had theirs. A stream of sessions always has one, which tells them whether any record came before. */
     Optional<Change> of(DerivedStream stream) {
         long before = doubtedBefore(stream);
         QueryInfo first = stream.input(0, view.catalog());
@@ -72,9 +71,9 @@ final class StartMarks {
         int streamId = query.registration().streamId();
         DerivedStream under = view.derived().get(streamId);
         long read = under == null ? 0 : doubtedBefore(under);
-        long startMs = query.registration().doubt().startMs();
-        if (startMs > 0 && starts.hasPast(streamId)) {
-            read = Math.max(read, settledFrom(query, view)) + startMs;
+        long reachMs = query.registration().doubt().reachMs();
+        if (reachMs > 0 && starts.hasPast(streamId)) {
+            read = Math.max(read, settledFrom(query, view)) + reachMs;
         }
         return read == 0 ? 0 : WindowGrid.of(query.registration().plan()).lastEndHolding(read - 1);
     }

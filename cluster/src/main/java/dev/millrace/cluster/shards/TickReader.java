@@ -318,10 +318,10 @@ final class TickReader {
         List<Gap> missed = new ArrayList<>(ticks.view().losses().missedBy(query, ticks.view()));
         missed.addAll(ticks.view().missedRows().spansOf(query));
         windows.add(registration, missed);
-        long markedFrom =
-                ticks.view().derived().startMarkedFrom(query, ticks.view().catalog());
-        if (markedFrom > 0 && query.measured() != null) {
-            windows.doubtStart(query.id(), ticks.view().derived().doubtedBefore(registration.streamId()), markedFrom);
+        long doubtedBefore =
+                ticks.view().derived().doubtedBefore(query, ticks.view().catalog());
+        if (doubtedBefore >= 0 && query.measured() != null) {
+            windows.doubtStart(query.id(), doubtedBefore);
         }
         ticks.view().catalog().tookOverAt(query).ifPresent(time -> windows.takeOver(query.id(), time));
         if (registration.keepsLatestRows()) {

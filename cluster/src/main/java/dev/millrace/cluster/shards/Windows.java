@@ -180,8 +180,8 @@ final class Windows {
         });
     }
 
-    void doubtStart(long queryId, long before, long markedFrom) {
-        step(() -> shard.doubtStart(queryId, before, markedFrom));
+    void doubtStart(long queryId, long before) {
+        step(() -> shard.doubtStart(queryId, before));
     }
 
     void useWatermark(long queryId, Watermark watermark) {

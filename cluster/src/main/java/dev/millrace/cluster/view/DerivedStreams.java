@@ -1,6 +1,5 @@
 package dev.millrace.cluster.view;
 
-import dev.millrace.engine.time.MissedStamps;
 import dev.millrace.records.Name;
 import dev.millrace.sql.plan.Derivation;
 import java.util.Collection;
@@ -139,16 +138,16 @@ public final class DerivedStreams {
         return doubted == null ? Long.MIN_VALUE : doubted.before();
     }
 
-    /** See {@link dev.millrace.engine.WindowShard#doubtStart}. Sessions are shown only through the stream that reads them, which marks the first ones. */
-    public long startMarkedFrom(QueryInfo query, Catalog catalog) {
-        for (Change.StartDoubted above :
-                query.registration().findsSessions() ? doubts.values() : List.<Change.StartDoubted>of()) {
-            DerivedStream stream = byId.getOrDefault(above.streamId(), dropped.get(above.streamId()));
-            if (stream != null && stream.registrations(0, catalog).stream().anyMatch(life -> life.id() == query.id())) {
-                return above.before() == 0 ? MissedStamps.NO_PAST : above.before() + 1;
-            }
-        }
-        return doubtedBefore(query.registration().streamId());
+    /** The same for the query's input. It is 0 for sessions that no record came before, as the stream that reads them has noted. */
+    public long doubtedBefore(QueryInfo query, Catalog catalog) {
+        boolean hasNoPast = query.registration().findsSessions()
+                && doubts.values().stream()
+                        .filter(above -> above.before() == 0)
+                        .flatMap(above ->
+                                Stream.ofNullable(byId.getOrDefault(above.streamId(), dropped.get(above.streamId()))))
+                        .flatMap(stream -> stream.registrations(0, catalog).stream())
+                        .anyMatch(life -> life.id() == query.id());
+        return hasNoPast ? 0 : doubtedBefore(query.registration().streamId());
     }
 
     void put(Change.StartDoubted doubted) {

@@ -13,18 +13,27 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OwnMarks {
     private final ClusterView view;
+    /** Queries that started earlier do not count. */
+    private final long since;
+
     private final Set<Integer> searched = new HashSet<>();
 
-    private OwnMarks(ClusterView view) {
+    private OwnMarks(ClusterView view, long since) {
         this.view = view;
+        this.since = since;
     }
 
     public static boolean lieUnder(QueryInfo query, ClusterView view) {
-        return new OwnMarks(view).areIn(query);
+        return new OwnMarks(view, Long.MIN_VALUE).areIn(query);
+    }
+
+    /** The same, of those that are as new as this query. */
+    public static boolean beganWith(QueryInfo query, ClusterView view) {
+        return new OwnMarks(view, query.startsAt()).areIn(query);
     }
 
     private boolean areIn(@Nullable QueryInfo query) {
-        if (query == null) {
+        if (query == null || query.startsAt() < since) {
             return false;
         } else if (view.follows(Edition.EIGHTH)
                 ? query.registration().doubt().remembers()

@@ -107,7 +107,7 @@ public final class AlarmMaker {
                 log.marksOf(query),
                 readsResults || joinsLate ? query.completeFrom() : 0,
                 query.completeFrom(),
-                () -> log.missed().startMarkedFrom(query.id()),
+                () -> log.missed().doubtedBefore(query.id()),
                 readsResults,
                 log.rules());
     }

@@ -1,7 +1,6 @@
 package dev.millrace.engine.alarm;
 
 import dev.millrace.engine.time.Edition;
-import dev.millrace.engine.time.MissedStamps;
 import dev.millrace.engine.time.RuleChange;
 import dev.millrace.engine.time.Stretches;
 import java.util.function.LongSupplier;
@@ -12,13 +11,13 @@ import java.util.function.LongSupplier;
  *
  * @param wholeFrom the input before this may lack rows, since the query or one under it had yet to begin
  * @param startsFrom where its own whole windows begin
- * @param startMarkedFrom see {@link dev.millrace.engine.WindowShard#doubtStart}
+ * @param doubtedBefore see {@link dev.millrace.engine.WindowShard#doubtStart}
  */
 public record Doubts(
         Stretches marks,
         long wholeFrom,
         long startsFrom,
-        LongSupplier startMarkedFrom,
+        LongSupplier doubtedBefore,
         boolean readsResults,
         RuleChange rules) {
     /** Whether a result is in doubt that rests on the input from this time on. */
@@ -36,11 +35,8 @@ public record Doubts(
     }
 
     /** Whether to mark a session because it may have begun before the query. With no record before that, only a partial window can cut it short. */
-    boolean mayCutSession(long start, long couldStart, long end) {
-        long markedFrom = startMarkedFrom.getAsLong();
-        return markedFrom == MissedStamps.NO_PAST
-                ? readsResults && start < startsFrom
-                : couldStart < startsFrom && markedFrom <= end;
+    boolean mayCutSession(long start, long couldStart) {
+        return doubtedBefore.getAsLong() == 0 ? readsResults && start < startsFrom : couldStart < startsFrom;
     }
 
     /** Whether to tell of a match that failed on input from this time on. On a stream, the gap's notice does. */

@@ -94,7 +94,7 @@ final class Sessions extends Sequence {
             keptBytes -= session.records.view().array().length;
             long end = session.last + gapMs;
             long couldStart = Math.max(0, session.start - gapMs + 1);
-            if (doubts.mayCutSession(session.start, couldStart, end)
+            if (doubts.mayCutSession(session.start, couldStart)
                     || doubts.marks().overlap(couldStart, end)) {
                 given.markGap();
             }

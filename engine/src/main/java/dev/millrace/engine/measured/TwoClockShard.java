@@ -205,8 +205,8 @@ public final class TwoClockShard implements WindowShard {
     }
 
     @Override
-    public void doubtStart(long queryId, long before, long markedFrom) {
-        streamsByQuery.get(queryId).order(shard -> shard.doubtStart(queryId, before, markedFrom));
+    public void doubtStart(long queryId, long before) {
+        streamsByQuery.get(queryId).order(shard -> shard.doubtStart(queryId, before));
     }
 
     @Override

@@ -198,8 +198,8 @@ public final class Shard {
         results.missed.put(queryId, stamps);
     }
 
-    public void doubtStart(long queryId, long before, long markedFrom) {
-        results.missed.doubtStart(queryId, before, markedFrom);
+    public void doubtStart(long queryId, long before) {
+        results.missed.doubtStart(queryId, before);
     }
 
     public void markDelay(int streamId, Gap span) {

@@ -14,9 +14,7 @@ final class RandomStack {
     static final long LONGEST_SILENCE_MS = 22_000;
 
     private static final int REACH_S = 3;
-    /** A session that begins in its query's first gap is as good as partial, and ends in the second. */
-    private static final long FIRST_SESSIONS_MS = 2_000 * REACH_S;
-    /** So is the first whole window of steps. */
+    /** The first whole window of new steps is no better than a partial one. */
     private static final long FIRST_WINDOW_MS = 2_000;
 
     private static final String SESSIONS =
@@ -69,7 +67,7 @@ final class RandomStack {
             case 0 -> query(0, "SELECT k, SUM(v) AS v FROM %s GROUP BY window_end, k", window("@", "$"));
             case 1 -> query(0, "SELECT k, INCREASE(wh) AS v FROM %s GROUP BY window_end, k", window(input, time));
             case 2 -> query(0, LAG, input, time);
-            case 3 -> query(FIRST_SESSIONS_MS, SESSIONS, input, time);
+            case 3 -> query(1000 * REACH_S, SESSIONS, input, time);
             default -> query(1000 * REACH_S, PATTERN, "@", "$");
         }
     }
@@ -84,7 +82,7 @@ final class RandomStack {
                         window(one.name, "window_end"));
             case 1 -> query(one.reachMs, "SELECT k, v FROM %s WHERE v > 5", one.name);
             case 2 -> query(one.reachMs, LAG, one.name, "window_end");
-            case 3 -> query(one.reachMs + FIRST_WINDOW_MS + FIRST_SESSIONS_MS, SESSIONS, one.name, "window_end");
+            case 3 -> query(one.reachMs + FIRST_WINDOW_MS + 1000 * REACH_S, SESSIONS, one.name, "window_end");
             case 4 -> query(one.reachMs + FIRST_WINDOW_MS + 1000 * REACH_S, PATTERN, one.name, "window_end");
             case 5 -> query(ofBoth, "SELECT k, v FROM %s UNION ALL SELECT k, v FROM %s", one.name, other.name);
             default -> {

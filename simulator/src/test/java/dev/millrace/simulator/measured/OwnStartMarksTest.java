@@ -24,15 +24,38 @@ final class OwnStartMarksTest {
             "CREATE STREAM s (ts TIMESTAMP, k INT, v BIGINT, WATERMARK FOR ts AS accepted_at - INTERVAL '2' SECOND)");
 
     @ParameterizedTest
-    @CsvSource({"false, 0", "false, 4", "true, 0"})
-    void anAlarmSeesAnOutageBesideBusyNewSessions(boolean hasPast, int lengthS) {
-        assertOutageIsSeen(hasPast, lengthS, 19);
+    @ValueSource(ints = {0, 4})
+    void anAlarmSeesAnOutageBesideBusyNewSessions(int lengthS) {
+        assertOutageIsSeen(false, lengthS);
     }
 
     @Test
     @KnownBug(value = "M4", shows = "the outage of key 1")
-    void alsoWhileSessionsEndThatHaveOutlastedTheSecondGap() {
-        assertOutageIsSeen(true, 14, 32);
+    void alsoIfTheStreamHadRecordsBefore() {
+        assertOutageIsSeen(true, 0);
+    }
+
+    @Test
+    void aSessionThatItsStartCutsTooShortIsToldOf() {
+        create(true, VISITS + " HAVING COUNT(*) > 1");
+        desk.world.runFor(3_000);
+        desk.send(null, row(1, 0));
+        desk.world.runFor(25_000);
+
+        assertThat(desk.follow(new Cursor("q", 0L))).hasAtLeastOneElementOfType(ResultLine.Lost.class);
+    }
+
+    @Test
+    void aFallOfAnOldCounterIsToldEvenInANewInputsFirstWindow() {
+        desk.sql("CREATE QUERY old AS SELECT " + USED);
+        desk.send(null, row(1, 9_000));
+        desk.world.runFor(10_500 - desk.now() % 5_000);
+        createPattern(false, "k, SUM(v) AS v FROM TUMBLE(old, window_end, INTERVAL '5' SECOND) GROUP BY window_end, k");
+        desk.world.runFor(500);
+        desk.send(null, row(1, 4_000));
+        desk.world.runFor(15_000);
+
+        assertThat(desk.notices("q")).as("the fall").hasSize(1);
     }
 
     @ParameterizedTest
@@ -58,7 +81,6 @@ final class OwnStartMarksTest {
                 "false | 0 | " + USED,
                 "true | 0 | k, TIME_WEIGHTED_AVG(v) AS v FROM TUMBLE(s, ts, INTERVAL '1' SECOND) GROUP BY window_end, k",
                 "true | 0 | k, SUM(LAG(v) OVER (PARTITION BY k ORDER BY ts)) AS v FROM TUMBLE(s, ts, INTERVAL '1' SECOND) GROUP BY window_end, k",
-                "true | 0 | k, v FROM SESSION(s, ts, INTERVAL '1' SECOND) GROUP BY window_end, k, v",
                 "false | 0 | k, v FROM SESSION(s, ts, INTERVAL '1' SECOND) GROUP BY window_end, k, v"
             })
     void aPatternOverANewQueryReportsNoLoss(boolean hasPast, long first, String select) {
@@ -99,13 +121,13 @@ final class OwnStartMarksTest {
     }
 
     /** Each second begins a session of this length. Key 1 is silent for 7 s. */
-    private void assertOutageIsSeen(boolean hasPast, int lengthS, int outageS) {
+    private void assertOutageIsSeen(boolean hasPast, int lengthS) {
         create(hasPast, """
                 CREATE QUERY seen AS SELECT 0 AS k FROM SESSION(s, ts, INTERVAL '15' SECOND) WHERE k > 1 GROUP BY window_end, v
                 UNION ALL SELECT k FROM TUMBLE(s, ts, INTERVAL '1' SECOND) WHERE k = 1 GROUP BY window_end, k;
                 CREATE ALARM q ON TUMBLE(seen, window_end, INTERVAL '2' SECOND) PER k RAISE WHEN COUNT(*) < 1""");
-        for (int second = 0; second < outageS + 19; second++) {
-            boolean isOut = second >= outageS && second < outageS + 7;
+        for (int second = 0; second < 38; second++) {
+            boolean isOut = second > 18 && second < 26;
             desk.send(null, row(2, second) + row(2, second + lengthS) + (isOut ? "" : row(1, 0)));
             desk.world.runFor(1_000);
         }
