@@ -15,7 +15,7 @@ Real nodes of both releases then posted to 36 kinds of receiver, with and withou
 | The library's sockets need the module `jdk.net`, which the manual's `jlink` runtime lacks, and would use a SOCKS proxy | `ReceiverConnections` opens them |
 | A `Content-Length` that is stated twice failed the post | The status counts, and the connection is closed |
 | A 2xx whose body is cut short, or never ends, was a failure in 0.4.0 | It counts as taken, as the manual says. The next post still waits for the answer's end or its time-out |
-| An answer with over 255 headers, or one of over 64 KiB, is a failure | Nothing. The library can bound a head's memory only so |
+| An answer with 300 headers, or one of 70 kB, failed | Only the whole head is limited, to 384 KiB |
 
 **What the fix broke.** A model testing it found two new bugs.
 

@@ -2,23 +2,49 @@ package dev.millrace.server.runtime;
 
 import java.io.IOException;
 import java.net.Socket;
+import org.apache.commons.io.input.BoundedInputStream;
 import org.apache.hc.client5.http.io.ManagedHttpClientConnection;
+import org.apache.hc.core5.http.ClassicHttpResponse;
 import org.apache.hc.core5.http.HttpException;
 import org.apache.hc.core5.http.HttpMessage;
 import org.apache.hc.core5.http.config.Http1Config;
 import org.apache.hc.core5.http.impl.DefaultContentLengthStrategy;
 import org.apache.hc.core5.http.impl.io.DefaultBHttpClientConnection;
+import org.apache.hc.core5.http.impl.io.DefaultHttpResponseParserFactory;
+import org.apache.hc.core5.http.io.HttpMessageParser;
 import org.apache.hc.core5.util.Timeout;
 
 /** One connection to a sink's receiver. */
 final class ReceiverConnection extends DefaultBHttpClientConnection implements ManagedHttpClientConnection {
-    private static final Http1Config HEAD_LIMITS = Http1Config.custom()
-            .setMaxLineLength(64 << 10)
-            .setMaxHeaderCount(256)
+    private static final int MOST_HEAD_BYTES = 384 << 10;
+    private static final Http1Config ANY_HEADERS = Http1Config.custom()
+            .setMaxLineLength(MOST_HEAD_BYTES)
+            .setMaxHeaderCount(MOST_HEAD_BYTES)
             .build();
 
     ReceiverConnection() {
-        super(HEAD_LIMITS, null, null, ReceiverConnection::lengthOf, null, null, null);
+        super(ANY_HEADERS, null, null, ReceiverConnection::lengthOf, null, null, new BoundedHeads());
+    }
+
+    /** The library limits only the length and the number of headers, and not their sum. */
+    private static final class BoundedHeads extends DefaultHttpResponseParserFactory {
+        BoundedHeads() {
+            super(ANY_HEADERS);
+        }
+
+        @Override
+        public HttpMessageParser<ClassicHttpResponse> create() {
+            HttpMessageParser<ClassicHttpResponse> parser = super.create();
+            return (buffer, in) -> parser.parse(
+                    buffer,
+                    BoundedInputStream.builder()
+                            .setInputStream(in)
+                            .setMaxCount(MOST_HEAD_BYTES)
+                            .setOnMaxCount((most, count) -> {
+                                throw new IOException("the answer's head is too long");
+                            })
+                            .get());
+        }
     }
 
     /** An answer's status counts even if its length is unclear, as when a proxy has stated it twice. */

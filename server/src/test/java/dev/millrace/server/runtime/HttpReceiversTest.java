@@ -79,8 +79,10 @@ class HttpReceiversTest {
     }
 
     @Test
-    void aHeadThatWouldFillTheHeapIsRefused() throws Exception {
-        assertThat(refusalAfter(OK + "\r\nX: y".repeat(2000)).orElseThrow()).contains("does not speak HTTP");
+    void aHeadIsRefusedOnlyForItsWholeLength() throws Exception {
+        assertThat(refusalAfter(OK + "\r\nX: y".repeat(2000) + "y".repeat(100_000)))
+                .isEmpty();
+        assertThat(refusalAfter(OK + "\r\nX: y".repeat(64 << 10)).orElseThrow()).contains("does not speak HTTP");
     }
 
     @Test
