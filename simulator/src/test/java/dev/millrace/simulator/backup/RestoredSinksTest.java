@@ -16,6 +16,7 @@ import dev.millrace.sql.plan.SinkTarget;
 import dev.millrace.testkit.KnownBug;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +27,9 @@ import org.junit.jupiter.api.Test;
 
 class RestoredSinksTest {
     private static final Shape ROOMY = Shape.ofNodes(1).withHeap(1 << 30);
+    private static final String MANY = IntStream.range(0, 10_000)
+            .mapToObj(n -> "CREATE QUERY q" + n + " AS SELECT id FROM s WHERE id = " + n + ";")
+            .collect(Collectors.joining());
 
     private final World world = new World(1);
 
@@ -131,11 +135,8 @@ class RestoredSinksTest {
         standby = source.archiverTo(store);
         standby.backUp();
 
-        String many = IntStream.range(0, 10_000)
-                .mapToObj(n -> "CREATE QUERY q" + n + " AS SELECT id FROM s WHERE id = " + n + ";")
-                .collect(Collectors.joining());
         source.sendToAny(node -> {
-            var unused = node.sql(secretSink("c", 4) + many + secretSink("d", 5), null);
+            var unused = node.sql(secretSink("c", 4) + MANY + secretSink("d", 5), null);
         });
         while (new Restorer(store).view().sinks().all().size() < 4) {
             standby.backUp();
@@ -150,6 +151,40 @@ class RestoredSinksTest {
                 .isEqualTo(targetsOf(source).stream()
                         .map(SinkTarget::withoutSecrets)
                         .toList());
+    }
+
+    @Test
+    void aStandbyKeepsUpWithALongList() {
+        assertKeepsUpWithALongListAnd("");
+    }
+
+    @KnownBug(value = "N33", shows = "the standby's longest round")
+    @Test
+    void soItDoesIfThatDefinesASink() {
+        assertKeepsUpWithALongListAnd(secretSink("a", 2));
+    }
+
+    private void assertKeepsUpWithALongListAnd(String last) {
+        Site source = Site.ofNewCluster(world, ROOMY);
+        source.ask(node ->
+                node.sql("CREATE STREAM s (id INT); CREATE QUERY q AS SELECT id FROM s;" + secretSink("a", 1), null));
+        Bytes record = Bytes.of("id\n-1".getBytes(StandardCharsets.UTF_8));
+        world.every(
+                5,
+                () -> source.sendToAny(node -> {
+                    var unused = node.ingest("s", RecordFormat.CSV, record, null);
+                }));
+        Archiver standby = source.archiverTo(new MemoryStore());
+        long endTime = standby.backUp().endTime();
+        List<CompletableFuture<?>> replies = new ArrayList<>();
+        source.sendToAny(node -> replies.add(node.sql(MANY + last, null)));
+        while (replies.stream().noneMatch(CompletableFuture::isDone)) {
+            standby.awaitNextRound();
+            long before = endTime;
+            endTime = standby.backUp().endTime();
+            assertThat(endTime - before).as("the standby's longest round").isLessThan(5_000);
+        }
+        assertThat(replies.get(0)).isCompleted();
     }
 
     @Test

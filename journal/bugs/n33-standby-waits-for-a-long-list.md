@@ -1,0 +1,17 @@
+# N33: a standby waits for a long list of statements that defines a sink (open)
+
+**Who found it.** A model testing the operator's tools. The fix of [H13](h13-secrets-in-the-clear.md) caused it.
+
+**How it shows.** One `apply` edits 40,000 rules and a sink while records flow. The standby's lag rises to 9 to 13 s, where it stays under 5 s with no sink. The lag that it prints is true, and the archive restores.
+
+**Cause.** The statements that have yet to be applied are part of the sequencer's state, with the sink's secrets. So no state is stored until the list has ended.
+
+| Other way | Why not |
+|---|---|
+| Encrypt the secrets in those statements too | Whether such a statement is a repeat, or is refused, depends on the secret that it finds. A check or a restore without the key could apply only half of the list |
+| Also store the whole state in each round, so that nothing is replayed | A restore without the key would still go on with the list. Rebuilding that state takes seconds too |
+| Undo the fix of H13 | Every archive would again show the secrets, which is worse than some seconds of lag that is told |
+
+These were judged by reading the code, and none was built.
+
+**Test.** `RestoredSinksTest.soItDoesIfThatDefinesASink` is marked for it.
