@@ -53,6 +53,7 @@ import org.jspecify.annotations.Nullable;
 public final class Node implements Backend {
     private final Environment environment;
     private final Parts parts;
+    private final CompletableFuture<Void> producersLeft = new CompletableFuture<>();
     private final SelfReport self;
     private final List<String> joinAddresses;
 
@@ -80,6 +81,11 @@ public final class Node implements Backend {
         return parts.admission.callers();
     }
 
+    /** Call it as a stopping node closes its port, so that the rows which that keeps out count as held up. Safe from any thread. */
+    public void onPortClosed() {
+        environment.loop().execute(() -> parts.log.holdUps().onPortClosed(producersLeft));
+    }
+
     /** Completes when this node can be stopped with no election to follow, and no needless mark. Safe from any thread. */
     public CompletableFuture<Void> prepareToStop() {
         return onLoop(ready -> LeadershipTransfer.begin(
@@ -97,6 +103,7 @@ public final class Node implements Backend {
         environment.loop().whenDone(status, (known, failure) -> {
             if (known != null && known.nodes().get(member.id()).state().equals("drained")) {
                 parts.timedProducers.onStopWhenDrained();
+                producersLeft.complete(null);
                 parts.ticks.reportNow();
             }
             parts.ticks.afterFreshTick(then, unreachable -> then.run());

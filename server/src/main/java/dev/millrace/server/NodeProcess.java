@@ -93,9 +93,10 @@ public final class NodeProcess {
     }
 
     private static void prepareToStop(RunningNode running, Node node) {
-        // This comes first, since no window is marked for the time that a closed port keeps rows out.
+        // This comes first, since a closed port keeps rows out.
         running.finishPosts(new CompletableFuture<Void>().completeOnTimeout(null, LAST_POSTS_MS, TimeUnit.MILLISECONDS))
                 .join();
+        node.onPortClosed();
         running.sendClientsAway(LAST_REPLIES_MS);
         node.prepareToStop()
                 .completeOnTimeout(null, STOP_WITHIN_MS, TimeUnit.MILLISECONDS)

@@ -106,6 +106,16 @@ public final class HoldUps {
         return producers;
     }
 
+    /** The node takes no more requests. Rows that it cannot see may then be waiting for it, until the future says that its producers have left. */
+    public void onPortClosed(CompletableFuture<?> producersLeft) {
+        Member self = ticks.self();
+        if (self != null
+                && (ticks.view().mayBeSentRows(self)
+                        || !producers.newcomers(self).isEmpty())) {
+            watch(null, null, 0, producersLeft);
+        }
+    }
+
     /** Follows a step that a protocol takes with rows in hand. Without a name, they may be for any stream. */
     public void watchStep(@Nullable String streamName, CompletableFuture<?> step) {
         StreamInfo stream = streamName == null ? null : ticks.view().catalog().findStream(streamName);

@@ -33,6 +33,18 @@ final class AbsentNodesTest {
     }
 
     @Test
+    void rowsCountAsHeldUpFromWhenAStoppingNodeClosesItsPort() {
+        desk.world.runFor(10_000);
+        long closedAt = desk.now();
+        ((Node) leaving.node()).onPortClosed();
+        desk.world.runUntil(() -> spells().delayedBefore() > desk.now(), 1_000);
+
+        assertThat(spells().delayedBefore()).isGreaterThan(desk.now());
+        assertThat(spells().stalledFrom()).isBetween(closedAt - 300, closedAt + 300);
+        assertThat(spells().holds().lastUntil()).isGreaterThan(desk.now());
+    }
+
+    @Test
     void aDrainedNodeThatIsStoppedLeavesNoMark() {
         drain();
         stop();
@@ -264,6 +276,7 @@ final class AbsentNodesTest {
     }
 
     private void prepareToStop() {
+        ((Node) leaving.node()).onPortClosed();
         desk.world.runUntil(((Node) leaving.node()).prepareToStop()::isDone, 1_000);
     }
 
