@@ -21,6 +21,7 @@ Four of those differed, where a difference of times became a `DOUBLE` beside a s
 | A difference of times beside a `DOUBLE`, or times an integer | It keeps its fraction |
 | `DATE_TRUNC`, `DATE_BIN`, `TO_CHAR`, `EXTRACT` and a cast to `DATE` took 23:59:59.9996 for the next day | `FineCalendar` gives them the millisecond that the time lies in, and `EXTRACT` its fraction too |
 | `1.001 * INTERVAL '1 s'` was less than `INTERVAL '1001 ms'`, by the last bit of a `DOUBLE` | A scaled interval is compared with another by its microseconds |
+| A zone or a month moved such a time as it would the next day. A model found that while testing this fix | It moves as the millisecond that it lies in |
 | A cast to `BIGINT` was still compared by its microseconds | It is whole |
 
 To round every `DOUBLE` that comes from an interval was rejected. Users write `(a - b) / 3600000.0` for hours, which would then have had steps of 3.6 s. So that stays a number, unless it meets what is surely a length of time.

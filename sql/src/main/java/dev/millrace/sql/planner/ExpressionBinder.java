@@ -404,14 +404,14 @@ final class ExpressionBinder extends SqlBaseVisitor<Expr> {
         Expr left = bind(arithmetic.left);
         Token symbol = arithmetic.operator;
         if (span != null && session.movesOnClock(left, span)) {
-            return session.moved(left, span, operator, symbol);
+            return flavours.fine().moved(left, time -> session.moved(time, span, operator, symbol));
         } else if (span != null && span.months() != 0) {
-            return flavours.movedFrom(left, span.move(left, operator, symbol));
+            return flavours.movedFrom(left, flavours.fine().moved(left, time -> span.move(time, operator, symbol)));
         }
         Expr right = bind(arithmetic.right);
         Span first = operator == Operator.ADD ? Span.of(arithmetic.left) : null;
         if (first != null && session.movesOnClock(right, first)) {
-            return session.moved(right, first, operator, symbol);
+            return flavours.fine().moved(right, time -> session.moved(time, first, operator, symbol));
         }
         boolean isSwapped = operator == Operator.ADD && right.type() == ColumnType.TIMESTAMP;
         Expr time = isSwapped ? right : left;

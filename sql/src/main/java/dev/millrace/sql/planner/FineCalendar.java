@@ -38,8 +38,11 @@ record FineCalendar(Flavours flavours) {
 
     Expr extract(String name, Expr written, Token place) {
         Expr time = flavours.session().forField(name, written, place);
-        Expr whole = Calendar.extract(name, cut(time), place);
         TimeField field = TimeField.named(name);
+        if (field == TimeField.EPOCH && flavours.isScaledInterval(time)) {
+            return Calls.arithmetic(Operator.DIVIDE, time, new Expr.DoubleLiteral(1_000), place);
+        }
+        Expr whole = Calendar.extract(name, cut(time), place);
         Double unit = MICROS_IN.get(field);
         Expr micros = flavours.fine().hasFraction(time) ? flavours.fine().microsOf(time) : null;
         if (unit == null || micros == null) {

@@ -9,6 +9,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.antlr.v4.runtime.Token;
 import org.jspecify.annotations.Nullable;
 
@@ -111,6 +112,17 @@ final class FineTimes {
         Expr micros = Types.cast(Objects.requireNonNull(microsOf(cast.operands().get(0))), ColumnType.DOUBLE);
         List<Expr> quotient = List.of(micros, new Expr.DoubleLiteral(1_000));
         return Calls.orElse(new Expr.Call(Operator.DIVIDE, quotient, ColumnType.DOUBLE), operand);
+    }
+
+    /** A zone or a month moves a time by as much as the millisecond that it lies in. The one that it is rounded to may move otherwise. */
+    Expr moved(Expr time, UnaryOperator<Expr> move) {
+        if (!(time instanceof Expr.Call) || time.type() != ColumnType.TIMESTAMP || !hasFraction(time)) {
+            return move.apply(time);
+        }
+        Expr cut = whole(time, false);
+        onCastToMillis(cut);
+        Expr shift = new Expr.Call(Operator.SUBTRACT, List.of(move.apply(cut), cut), ColumnType.BIGINT);
+        return new Expr.Call(Operator.ADD, List.of(time, shift), ColumnType.TIMESTAMP);
     }
 
     /** Whether those of two intervals that are DOUBLEs are to be compared by their microseconds. */

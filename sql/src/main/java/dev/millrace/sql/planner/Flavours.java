@@ -162,8 +162,12 @@ final class Flavours {
     Expr atZone(Expr time, Expr zone, Token place) {
         requireTold(time, place);
         return of(time) == Flavour.LOCAL || of(time) == Flavour.SHIFTED
-                ? Calendar.fromLocal(of(time) == Flavour.LOCAL ? time : onItsClock(time, place), zone, place)
-                : as(Flavour.LOCAL, Calendar.toLocal(session.instant(time, place), zone, place));
+                ? fine.moved(
+                        of(time) == Flavour.LOCAL ? time : onItsClock(time, place),
+                        local -> Calendar.fromLocal(local, zone, place))
+                : as(
+                        Flavour.LOCAL,
+                        fine.moved(session.instant(time, place), instant -> Calendar.toLocal(instant, zone, place)));
     }
 
     /** For an integer that PostgreSQL would have converted to the other's type. */
@@ -308,7 +312,7 @@ final class Flavours {
         return isScaledInterval(value) ? toMillis(value) : value;
     }
 
-    private boolean isScaledInterval(Expr value) {
+    boolean isScaledInterval(Expr value) {
         return value.type() == ColumnType.DOUBLE && of(value) == Flavour.INTERVAL;
     }
 

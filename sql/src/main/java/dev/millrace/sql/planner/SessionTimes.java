@@ -52,7 +52,9 @@ final class SessionTimes {
         }
         Expr time = instant(value, place);
         return time.type() == ColumnType.TIMESTAMP
-                ? flavours.as(Flavour.LOCAL, Scalar.TO_LOCAL.call(List.of(time, rules())))
+                ? flavours.as(
+                        Flavour.LOCAL,
+                        flavours.fine().moved(time, instant -> Scalar.TO_LOCAL.call(List.of(instant, rules()))))
                 : value;
     }
 
@@ -162,7 +164,7 @@ final class SessionTimes {
         }
         return local instanceof Expr.NullLiteral
                 ? flavours.as(Flavour.PLAIN, local)
-                : Scalar.FROM_LOCAL.call(List.of(local, rules()));
+                : flavours.fine().moved(local, clock -> Scalar.FROM_LOCAL.call(List.of(clock, rules())));
     }
 
     private Expr rules() {
