@@ -30,8 +30,11 @@ Both of these send bytes that a sound writer also sends.
 Streams from before release 0.4.0 at first kept the old rule for lines with no timestamp, so a retry still counted twice there, untold. From level 8 they follow the same rule as all others.
 A writer that repeats a value then sees it rejected, until it adds a stamp or `unstamped=new`. `SeriesRuleTest.norDoesOneInAStreamFromAnEarlierRelease` shows that.
 
-One case has no fix. A correction of a point that a release before 0.4.0 took counts beside it. Only a hash of that whole line was kept, and the log's row has neither the nanoseconds nor which of its values were tags.
+A correction of a point that a release before 0.4.0 took counts beside it. Only a hash of that whole line was kept, and the log's row has neither the nanoseconds nor which of its values were tags.
 So the correction looks like any new point of that time. To reject them all would reject every collector's backlog at the upgrade, and all history that is ever loaded.
+
+From level 8, those are rejected that are stamped while an earlier release had the stream, as its live points were. That begins an hour after the upgrade, when collectors have sent their backlogs (`SeriesRuleTest.aStampFromWhileAnEarlierReleaseFedTheStreamCannotBeChecked`).
+What stays open is a correction in that hour, or of history or a forecast. Such a point can have any stamp, so the only safe rule would close the stream to line protocol for good.
 
 ## Cost
 

@@ -10,10 +10,13 @@
 A shared subscription is always asked for, since Mosquitto keeps its messages through a restart that drops it. So is one that is given beside a topic that it covers, since the message may be that one's.
 
 **Still open.** A filter that has been silent since the last connection is subscribed to again. If the copies overflow the queue, a loss is told, since their ids cannot be told from a live message's. A live one is dropped only if it comes in that instant.
-To a connector of 3.1.1, such a session sends the very packets that an empty one does, and that version has no way to ask. Two ways round were rejected:
+To a connector of 3.1.1, such a session sends the very packets that an empty one does, and that version has no way to ask. Three ways round were rejected:
 
 - To trust the session unless a CONNECT may have gone unanswered. A broker that comes back from a save before a topic was added would then lose all of that topic's messages, untold.
 - To watch the instant from a second connection at QoS 0. That needs a second client id that the broker allows, and a broker may drop those messages too, which would hide a true loss.
+- To subscribe for an instant to one retained topic, whose packet id would show that the session is whole. That topic must lie within the filter, where an access list allows it, so the two overlap. A live message could then count twice, untold, and all of that topic's would after a cut before the UNSUBSCRIBE.
+
+Each trades a loss that is told for a fault that is not. None was built.
 
 Messages that were queued while a session had overlapping topics cause such a report too, since Mosquitto uses up an id for each copy that it leaves out.
 

@@ -41,13 +41,39 @@ final class SeriesRule {
             List<ForgottenPoints.Saved> forgotten,
             List<UnstampedPoints.Saved> unstamped) {}
 
-    /** @param checksUnstamped before {@link Edition#EIGHTH}, false for a stream from before this rule */
-    record Target(int streamId, boolean isTable, boolean checksUnstamped) {
+    /**
+     * The stream that a request is for.
+     *
+     * @param checksUnstamped before {@link Edition#EIGHTH}, false for a stream from before this rule
+     * @param uncheckedFromNanos with {@code uncheckedToNanos}, the time in which it took points without this rule
+     */
+    record Target(
+            int streamId, boolean isTable, boolean checksUnstamped, long uncheckedFromNanos, long uncheckedToNanos) {
+        Target(int streamId, boolean isTable, boolean checksUnstamped) {
+            this(streamId, isTable, checksUnstamped, 0, 0);
+        }
+
         static Target of(StreamInfo stream, ClusterView view) {
-            return new Target(
-                    stream.id(),
-                    stream.schema().isTable(),
-                    view.follows(Edition.EIGHTH) || stream.createdAt() >= view.rulesChangedAt(Edition.SEVENTH));
+            return of(stream, view, view.time());
+        }
+
+        static Target of(StreamInfo stream, ClusterView view, long time) {
+            long ruleBeganAt = view.rulesChangedAt(Edition.SEVENTH);
+            boolean isTable = stream.schema().isTable();
+            // Until then, collectors may be sending what they kept while all nodes were stopped for that upgrade.
+            return view.follows(Edition.EIGHTH) && time - ruleBeganAt > Limits.REMEMBERED_POINTS_MS
+                    ? new Target(
+                            stream.id(),
+                            isTable,
+                            true,
+                            TimeUnit.MILLISECONDS.toNanos(stream.createdAt()),
+                            TimeUnit.MILLISECONDS.toNanos(ruleBeganAt))
+                    : new Target(
+                            stream.id(), isTable, view.follows(Edition.EIGHTH) || stream.createdAt() >= ruleBeganAt);
+        }
+
+        boolean mayHaveTakenUnchecked(long stamp) {
+            return stamp >= uncheckedFromNanos && stamp < uncheckedToNanos;
         }
     }
 
@@ -191,6 +217,7 @@ final class SeriesRule {
 
     /** One request's. */
     private final class Lines {
+        private final Target target;
         private final int streamId;
         private final boolean isTable;
         private final boolean checksUnstamped;
@@ -209,6 +236,7 @@ final class SeriesRule {
         private final LongList newUnstamped = new LongArrayList();
 
         Lines(SeriesPoints request, Target target) {
+            this.target = target;
             streamId = target.streamId();
             isTable = target.isTable();
             checksUnstamped = target.checksUnstamped() && request.checksUnstamped();
@@ -296,7 +324,8 @@ final class SeriesRule {
         }
 
         private @Nullable Cause doubtOfStamped(int line) {
-            if (!forgotten.mayInclude(streamId, series[line], stamps[line])) {
+            if (!forgotten.mayInclude(streamId, series[line], stamps[line])
+                    && !target.mayHaveTakenUnchecked(stamps[line])) {
                 return null;
             }
             return isTable ? Cause.SUPERSEDED : Cause.FORGOTTEN;

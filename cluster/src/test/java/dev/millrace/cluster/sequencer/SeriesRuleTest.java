@@ -212,6 +212,24 @@ class SeriesRuleTest {
         assertThat(send("m a=1").taken()).as("rows taken of the retry").isZero();
     }
 
+    @Test
+    void aStampFromWhileAnEarlierReleaseFedTheStreamCannotBeChecked() {
+        StreamInfo stream = new StreamInfo(3, M, new Schema(COLUMNS, false), 0, 0);
+        ClusterView view = new ClusterView();
+        view.apply(new Change.EditionBegun(Edition.SEVENTH, 20_000));
+        target = SeriesRule.Target.of(stream, view, now.time());
+        conditions.sift(read("m a=1 10", 0, Unstamped.IN_DOUBT).lines(), target, now);
+        assertThat(send("m a=1 18")).as("before the upgrade is finalized").isEqualTo(taken(1));
+        view.apply(new Change.EditionBegun(Edition.EIGHTH, 20_000));
+        target = SeriesRule.Target.of(stream, view, 30_000);
+        assertThat(send("m a=1 19")).as("a collector's backlog").isEqualTo(taken(1));
+
+        target = SeriesRule.Target.of(stream, view, now.time());
+
+        assertThat(send("m a=2 10")).isEqualTo(refused(0, 0, 1, Cause.FORGOTTEN));
+        assertThat(send("m a=2 20")).isEqualTo(taken(1));
+    }
+
     /** That release kept only a hash of the whole line. */
     @Test
     @KnownBug(value = "E8", shows = "the correction")
