@@ -35,3 +35,6 @@ A model testing the fix restarted a node on 80 MB with a table of 600,000 rows. 
 Meanwhile the table is stuck, as [a lost one](lost-table-stops-other-streams.md) is, so only its readers wait. Past the same level a table takes no more changes from the log.
 
 The tests are `SmallerHeapTest.norAsItLoadsItsTables` and `TablesTest.aSavedTableThatTheHeapHasNoRoomForWaitsOnDisk`. A node whose tables took between half and three quarters of its heap may have run before, and now needs more.
+
+**That fix kept a returning node out.** A model testing it had a table at 94% of its share. The node's stale copy and the one that it fetched passed the level together, so it was never ready.
+The copy that is being replaced now has a share of its own (`TablesTest.aNodeThatWasAwayReplacesATableThatFillsItsShare`).

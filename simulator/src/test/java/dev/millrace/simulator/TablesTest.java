@@ -235,11 +235,7 @@ class TablesTest {
                 0,
                 "CREATE TABLE notes (id BIGINT PRIMARY KEY, note VARCHAR);"
                         + "CREATE QUERY noted AS SELECT LENGTH(notes.note) FROM s JOIN notes USING (id)");
-        String rows = IntStream.range(1000, 4000)
-                .mapToObj(id -> id + "," + id + "z".repeat(996))
-                .collect(Collectors.joining("\n", "id,note\n", "\n"));
-        scene.await(scene.node(0).ingest("notes", RecordFormat.CSV, utf8(rows), null));
-        scene.world.runFor(40_000);
+        loadNotes();
 
         restartAllWith(4 << 20);
         assertThat(scene.machine(0).memory().share(MemoryUse.TABLES).usedBytes())
@@ -254,6 +250,30 @@ class TablesTest {
         restartAllWith(256 << 20);
         assertThat(firstValuesOf("noted")).containsExactly(1000L);
         assertThat(scene.await(scene.node(0).status()).problems()).isEmpty();
+    }
+
+    @Test
+    void aNodeThatWasAwayReplacesATableThatFillsItsShare() {
+        scene.sql(0, "CREATE TABLE notes (id BIGINT PRIMARY KEY, note VARCHAR)");
+        loadNotes();
+        long heapBytes = scene.machine(0).memory().share(MemoryUse.TABLES).usedBytes() * 7 / 2;
+        Host away = scene.fleet.hosts().get(2);
+        away.hold();
+        away.machine().setMemory(heapBytes, heapBytes);
+        away.machine().kill();
+        scene.world.runFor(60_000);
+        away.release();
+        scene.world.runFor(20_000);
+
+        assertThat(scene.await(scene.node(0).status()).problems()).isEmpty();
+    }
+
+    private void loadNotes() {
+        String csv = IntStream.range(1000, 4000)
+                .mapToObj(id -> id + "," + id + "z".repeat(996))
+                .collect(Collectors.joining("\n", "id,note\n", "\n"));
+        scene.await(scene.node(0).ingest("notes", RecordFormat.CSV, utf8(csv), null));
+        scene.world.runFor(40_000);
     }
 
     /** The first node must fetch its tables from the others. */

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.tables;
 
+import java.util.function.LongSupplier;
 import dev.millrace.cluster.runtime.LargeArrays;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.engine.table.Table;
@@ -14,9 +15,12 @@ final class LoadRoom {
 
     private final MemoryAccount.Share tables;
     private final MemoryAccount.Share.Holding held;
-    private volatile long neededBytes;
+    private final LongSupplier replacedBytes;
+ private volatile long neededBytes;
 
-    LoadRoom(MemoryAccount.Share tables) {
+    /** {@code replacedBytes} is what the table that a copy replaces takes until then. It is asked on any thread. */
+ LoadRoom(MemoryAccount.Share tables, LongSupplier replacedBytes) {
+ this.replacedBytes = replacedBytes;
         this.tables = tables;
         held = tables.newHolding();
     }
@@ -28,7 +32,7 @@ final class LoadRoom {
                 "a saved table",
                 () -> Table.decode(schema, in, bytes -> {
                     held.resize(bytes);
-                    return fits(0);
+                    return copyFits(0);
                 }));
         neededBytes = table == null ? Math.max(1, held.bytes()) : 0;
         if (table == null) {
@@ -54,10 +58,15 @@ final class LoadRoom {
 
     /** Whether reading that copy again would be in vain. */
     boolean isShort() {
-        return neededBytes > 0 && !fits(neededBytes);
+        return neededBytes > 0 && !copyFits(neededBytes);
     }
 
-    boolean fits(long moreBytes) {
+    /** For a moment both exist, for which there is one more share. */
+ private boolean copyFits(long moreBytes) {
+ return fits(moreBytes - Math.min(replacedBytes.getAsLong(), tables.mostBytes()));
+ }
+
+ boolean fits(long moreBytes) {
         return tables.usedBytes() + moreBytes <= MOST_SHARES * tables.mostBytes();
     }
 }

@@ -104,7 +104,7 @@ final class TableReplica {
         stream = view.catalog().stream(info.id());
         table = Table.empty(stream.schema());
         through = beginning = new Position(info.createdByTick() - 1, stream.createdAt() - 1);
-        room = new LoadRoom(memory());
+        room = new LoadRoom(memory(), () -> table.retainedBytes());
         saver = new TableSaver(node.environment(), info.id(), through.time(), room);
         history = new TableHistory(node.ticks(), stream);
         writer = node.environment().newCpuQueue();
