@@ -19,4 +19,9 @@ A hold used to be logged up to 8 s ahead, which alone could be too much. It is n
 **Test.** `HeldStateTest`.
 
 **Cost.** Where memory is short, a fault gives marks sooner, to every query on that stream's measured time. A hold takes one or two more changes in the log for each second.
-The leader judges by reports, so a burst that passes a limit within a second or two still stops its query.
+The leader judges by reports, so a burst that passes a limit within a second or two still stops its query ([H41](h41-waits-that-are-not-cut.md)).
+
+## A backlog
+
+A model testing the fix froze all nodes for 8 s. The backlog landed at once, and stopped an `INCREASE` that had taken 10% of the room. During a hold, a query that cannot be sliced may now have half of the room that other state leaves, whatever the heap.
+Its checkpoint may then find no stretch of heap, and is tried again. The case passes on real nodes, and `MemoryAccountTest` has the rule.

@@ -97,11 +97,12 @@ public final class MemoryAccount {
 
     /**
      * What such a fork may hold now, if it has so much. Past this, its query is stopped. A small one may have half of what other state
-     * leaves, since the copies that a checkpoint takes then fit in the other half.
+     * leaves, since the copies that a checkpoint takes then fit in the other half. So may one whose size will soon pass, as in a hold.
      */
-    public long mostStateBytes(long heldBytes) {
+    public long mostStateBytes(long heldBytes, boolean isPassing) {
+        long largestBytes = isPassing ? LARGEST_INDIVISIBLE_STATE_BYTES : LARGEST_SMALL_STATE_BYTES;
         long leftBytes = stateLimit - stateBytes.get() + heldBytes;
-        return Math.max(oversizedStateBytes(), Math.min(LARGEST_SMALL_STATE_BYTES, leftBytes / 2));
+        return Math.max(oversizedStateBytes(), Math.min(largestBytes, leftBytes / 2));
     }
 
     /** What any other shard may hold, and what one step may add. It goes by the heap, so that no table or statement can lower it. */

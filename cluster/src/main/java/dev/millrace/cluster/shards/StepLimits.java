@@ -116,7 +116,9 @@ final class StepLimits {
                     stateBytes, context.budget().stateBytes(), memory.pieceBytes(), work, false, false, false);
         }
         boolean alone = leeway.stepsAlone(from);
-        long mostStateBytes = memory.mostStateBytes(heldBytes);
+        int streamId = Objects.requireNonNull(map.fork(shard)).streamId();
+        long mostStateBytes = memory.mostStateBytes(
+                heldBytes, context.view().spells(streamId).holds().isHeldAt(from));
         return new Limits(
                 mostStateBytes,
                 alone ? mostStateBytes : stateBytes,

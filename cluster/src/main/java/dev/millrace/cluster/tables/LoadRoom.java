@@ -1,11 +1,11 @@
 package dev.millrace.cluster.tables;
 
-import java.util.function.LongSupplier;
 import dev.millrace.cluster.runtime.LargeArrays;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.engine.table.Table;
 import dev.millrace.records.Schema;
 import dev.millrace.records.wire.ByteReader;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The memory that one table's saved copy takes as it is read. The copy may be from a larger heap, and its size shows only then. */
@@ -16,11 +16,11 @@ final class LoadRoom {
     private final MemoryAccount.Share tables;
     private final MemoryAccount.Share.Holding held;
     private final LongSupplier replacedBytes;
- private volatile long neededBytes;
+    private volatile long neededBytes;
 
     /** {@code replacedBytes} is what the table that a copy replaces takes until then. It is asked on any thread. */
- LoadRoom(MemoryAccount.Share tables, LongSupplier replacedBytes) {
- this.replacedBytes = replacedBytes;
+    LoadRoom(MemoryAccount.Share tables, LongSupplier replacedBytes) {
+        this.replacedBytes = replacedBytes;
         this.tables = tables;
         held = tables.newHolding();
     }
@@ -62,11 +62,11 @@ final class LoadRoom {
     }
 
     /** For a moment both exist, for which there is one more share. */
- private boolean copyFits(long moreBytes) {
- return fits(moreBytes - Math.min(replacedBytes.getAsLong(), tables.mostBytes()));
- }
+    private boolean copyFits(long moreBytes) {
+        return fits(moreBytes - Math.min(replacedBytes.getAsLong(), tables.mostBytes()));
+    }
 
- boolean fits(long moreBytes) {
+    boolean fits(long moreBytes) {
         return tables.usedBytes() + moreBytes <= MOST_SHARES * tables.mostBytes();
     }
 }

@@ -70,4 +70,13 @@ class MemoryAccountTest {
         account.share(MemoryUse.TABLES).take(100_000);
         assertThat(windows.isFull()).isTrue();
     }
+
+    @Test
+    void inAHoldALargeForkMayHaveHalfOfWhatOtherStateLeaves() {
+        MemoryAccount large = new MemoryAccount(400L << 20);
+        large.share(MemoryUse.WINDOWS).take(50L << 20);
+
+        assertThat(large.mostStateBytes(30L << 20, false)).isEqualTo(40L << 20);
+        assertThat(large.mostStateBytes(30L << 20, true)).isEqualTo(70L << 20);
+    }
 }

@@ -3,10 +3,14 @@ package dev.millrace.simulator.measured;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.view.Spells;
+import dev.millrace.records.Condition;
+import dev.millrace.records.ProducerNumber;
+import dev.millrace.records.SentThrough;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.fleet.Shape;
 import dev.millrace.simulator.world.Machine;
+import dev.millrace.testkit.KnownBug;
 import java.nio.charset.StandardCharsets;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -41,6 +45,18 @@ final class HeldStateTest {
         assertThat(desk.view(0).spells(0).markedBefore()).isZero();
     }
 
+    @KnownBug(value = "H41", shows = "stopped by the wait for a source")
+    @Test
+    void norDoesASilentSourceStopOneWhereTheWatermarkFollowsTheData() {
+        Desk desk = underLoad("ts", 3500, ALARM);
+        desk.send(new ProducerNumber("gateway", 0, new Condition.Stated(SentThrough.of(desk.now()), null, true)), "");
+        desk.world.runFor(25_000);
+
+        assertThat(desk.status().stoppedQueries())
+                .as("stopped by the wait for a source")
+                .isEmpty();
+    }
+
     private static void assertCutShort(Desk desk) {
         assertThat(desk.status().stoppedQueries()).as("stopped by a hold").isEmpty();
         assertThat(longestHoldMs(desk)).isBetween(1_000L, 14_000L);
@@ -59,10 +75,20 @@ final class HeldStateTest {
     }
 
     private static Desk afterAPause(int meters, String queries) {
+        Desk desk = underLoad("accepted_at", meters, queries);
+        Machine silent = desk.fleet.hosts().get(2).machine();
+        silent.pause();
+        desk.world.runFor(15_000);
+        silent.resume();
+        desk.world.runFor(15_000);
+        return desk;
+    }
+
+    private static Desk underLoad(String watermark, int meters, String queries) {
         Desk desk = new Desk(
                 Shape.ofNodes(3).withHeap(12 << 20),
-                "CREATE STREAM s (ts TIMESTAMP, meter BIGINT, volts DOUBLE,"
-                        + " WATERMARK FOR ts AS accepted_at - INTERVAL '2' SECOND);" + queries);
+                "CREATE STREAM s (ts TIMESTAMP, meter BIGINT, volts DOUBLE," + " WATERMARK FOR ts AS " + watermark
+                        + " - INTERVAL '2' SECOND);" + queries);
         desk.world.every(1000, () -> {
             String csv = IntStream.range(0, meters)
                     .mapToObj(meter -> desk.now() + "," + meter + ",230.5\n")
@@ -79,12 +105,6 @@ final class HeldStateTest {
         assertThat(desk.status().stoppedQueries())
                 .as("stopped while all was well")
                 .isEmpty();
-
-        Machine silent = desk.fleet.hosts().get(2).machine();
-        silent.pause();
-        desk.world.runFor(15_000);
-        silent.resume();
-        desk.world.runFor(15_000);
         return desk;
     }
 }
