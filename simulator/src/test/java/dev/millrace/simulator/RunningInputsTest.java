@@ -2,6 +2,7 @@ package dev.millrace.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -40,6 +41,14 @@ class RunningInputsTest {
             assertThat(outcomeOf(query.replace("@", factor))).isEqualTo("accepted");
             scene.world.runFor(5_000);
         }
+    }
+
+    @Test
+    void aNewQueryIsNeverReplacedUnderAnOlderRule() {
+        String query = "CREATE OR REPLACE QUERY used AS SELECT INCREASE(v) AS v";
+        scene.sql(0, STREAM + query + BY_KEY);
+
+        assertThat(outcomeOf(query + ", MAX_BY(ts, v) AS peak" + BY_KEY)).contains("use DROP and CREATE");
     }
 
     private String outcomeOf(String request) {

@@ -44,8 +44,12 @@ public interface Cohorts {
         return level();
     }
 
-    /** The stream that a running query reads, and by key, the streams that it or its subqueries read, as they were when it began. */
-    record Inputs(Name stream, Map<String, Schema> schemas, Set<String> subqueryColumns) {}
+    /**
+     * The stream that a running query reads, and by key, the streams that it or its subqueries read, as they were when it began.
+     *
+     * @param areOlder whether those subqueries are from before the cluster's present level, {@link #EIGHTH}
+     */
+    record Inputs(Name stream, Map<String, Schema> schemas, Set<String> subqueryColumns, boolean areOlder) {}
 
     /** Whether a cascade from any of these streams, tables or queries would take the running query. They are given by their keys. */
     default boolean restsOnAny(Name query, Set<String> keys) {

@@ -203,7 +203,13 @@ final class Known implements Cohorts {
         }
         readCohorts |= key != null && !Objects.equals(schemas.get(key), streams.get(key));
         Name stream = key == null ? derivedStreamOf(newest) : new Name(key, true);
-        return stream == null ? null : new Inputs(stream, schemas, names);
+        boolean areOlder = level >= EIGHTH
+                && Stream.ofNullable(derivations.get(newest.registration().streamId()))
+                        .flatMap(derivation -> derivation.inputs().stream())
+                        .filter(input -> input.query().isInternal())
+                        .flatMap(input -> Stream.ofNullable(newestOf(input.query())))
+                        .anyMatch(subquery -> subquery.registration().startsAt() < eighthBeganAt);
+        return stream == null ? null : new Inputs(stream, schemas, names, areOlder);
     }
 
     private void addInputsOf(QueryInfo reader, Set<Integer> searched, Map<String, Schema> schemas, Set<String> names) {

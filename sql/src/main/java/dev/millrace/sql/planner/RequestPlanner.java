@@ -268,12 +268,13 @@ public final class RequestPlanner {
                             .respelling(spelling))
                     .as(name, statement.start.getLine(), text, retentionMs, replaces);
             query = planner.plan(streams, firstLevel, UnaryOperator.identity());
-            if (goesOn) {
-                query = onRunningInputs(query, statement, planner, firstLevel);
+            Cohorts.Inputs running = goesOn ? cohorts.inputsOfRunning(name) : null;
+            if (running != null) {
+                query = onRunningInputs(query, statement, planner, running, firstLevel);
             }
-            if (goesOn && !replacesAlarm && firstLevel >= Cohorts.EIGHTH) {
-                // Each replacement is a new life, so only its subqueries' names show a query's level.
-                query = onRunningInputs(query, statement, planner, Cohorts.EIGHTH - 1);
+            if (running != null && running.areOlder() && !replacesAlarm) {
+                // Each replacement is a new life, so only its subqueries show a query's level.
+                query = onRunningInputs(query, statement, planner, running, Cohorts.EIGHTH - 1);
             }
             if (query.derived() != null) {
                 options.refuse(
@@ -311,12 +312,14 @@ public final class RequestPlanner {
      * and renumbers {@code accepted_at}, so it is planned on the columns that it began with, if those will do.
      */
     private Statement.CreateQuery onRunningInputs(
-            Statement.CreateQuery query, ParserRuleContext statement, Planner planner, int level) {
-        Cohorts.Inputs running = cohorts.inputsOfRunning(query.name());
-        if (running == null
-                || (query.derived() == null
-                        ? running.schemas().containsValue(query.schema())
-                        : running.stream().equals(query.stream()))) {
+            Statement.CreateQuery query,
+            ParserRuleContext statement,
+            Planner planner,
+            Cohorts.Inputs running,
+            int level) {
+        if (query.derived() == null
+                ? running.schemas().containsValue(query.schema())
+                : running.stream().equals(query.stream())) {
             return query;
         }
         try {
