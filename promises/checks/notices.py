@@ -184,7 +184,10 @@ def _may_pass_over(evidence, subscription, name):
 
 
 def _is_withheld(evidence, name, notice):
-    """It spans just the windows that a life on a slower clock does not give, since the name's last life had passed them."""
+    """It spans just the windows that a life on a slower clock does not give, since the name's last life had passed them.
+
+    Or it spans those that a hold kept open at a life's `DROP`.
+    """
     for life, after, _ in evidence.expectations.definitions(name):
         query = QUERIES.get(life.template)
         if life.lag and query and query.slide:
@@ -192,6 +195,12 @@ def _is_withheld(evidence, name, notice):
             last = end_after(after, query.slide, query.offset) - query.slide
             if first <= last and (notice["from"], notice["to"]) == (first - query.size, last):
                 return True
+            ends_at = getattr(life, "ends_at", math.inf)
+            if ends_at < math.inf:
+                first = end_after(max(after, evidence.own_time(life, ends_at)), query.slide, query.offset)
+                last = end_after(ends_at - life.lag, query.slide, query.offset) - query.slide
+                if first <= last and (notice["from"], notice["to"]) == (first - query.size, last):
+                    return True
     return False
 
 

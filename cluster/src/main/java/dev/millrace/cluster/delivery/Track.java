@@ -1,5 +1,6 @@
 package dev.millrace.cluster.delivery;
 
+import java.util.stream.Stream;
 import dev.millrace.cluster.results.StoredWindow;
 import dev.millrace.cluster.view.Catalog;
 import dev.millrace.cluster.view.Change;
@@ -52,8 +53,8 @@ final class Track implements Reading, CatalogFollower {
 
     private final boolean missedNotices;
 
-    /** The same, for the windows that the life leaves to the one before it. */
-    private @Nullable Gap withheld;
+    /** The same, for the windows that neither the life nor the one before it gives. */
+    private List<Gap> withheld = List.of();
     /** The {@code starts_at} that the subscriber takes for this name's, if any. */
     private @Nullable Long knownLife;
 
@@ -277,10 +278,8 @@ final class Track implements Reading, CatalogFollower {
     }
 
     private void tellDoubts() {
-        if (withheld != null) {
-            tellOfLoss(withheld, false);
-            withheld = null;
-        }
+        withheld.forEach(stretch -> tellOfLoss(stretch, false));
+        withheld = List.of();
         if (lostLife != null) {
             subscription.send(new ResultLine.Lost(spelling.apply(life), lostLife.from(), lostLife.to()));
         } else if (missed != null) {
@@ -419,8 +418,10 @@ final class Track implements Reading, CatalogFollower {
         after = first.place();
         afterEnd = first.end();
         withheld = subscription.isForUser() && clientAfter <= life.givesEndsAfter()
-                ? Lives.withheldBy(life, subscription.view())
-                : null;
+                ? Stream.of(Lives.heldUpBefore(life, subscription.view()), Lives.withheldBy(life, subscription.view()))
+                        .filter(Objects::nonNull)
+                        .toList()
+                : List.of();
         lastEnd = life.registration().takesOver() ? life.givesEndsAfter() : 0;
         if (subscription.view().shardMap().hasForked(life.id())) {
             // Where a line of several slices begins depends on the one before it.

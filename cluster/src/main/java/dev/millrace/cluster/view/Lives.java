@@ -84,6 +84,24 @@ public final class Lives {
                 : new Gap(grid.startOf(firstEnd), grid.lastEndAtOrBefore(life.givesEndsAfter()));
     }
 
+    /** The windows of the name's last query that had not closed at its DROP only because of a hold, unless this life has all their rows. */
+    public static @Nullable Gap heldUpBefore(QueryInfo life, ClusterView view) {
+        QueryInfo dropped = droppedBefore(life, view.catalog());
+        if (dropped == null || dropped.measured() == null) {
+            return null;
+        }
+        long time = dropped.endsAt();
+        long unheld = new RootClocks.Finder(view)
+                .of(dropped).all().stream()
+                        .mapToLong(clock -> unheldEndAt(clock, time, view))
+                        .min()
+                        .orElse(0);
+        WindowGrid grid = WindowGrid.of(dropped.registration().plan());
+        long firstEnd = grid.firstEndAfter(passedBy(dropped, time, view));
+        long lastEnd = Math.min(grid.lastEndAtOrBefore(unheld), grid.lastPartialEnd(life.completeFrom()));
+        return firstEnd > lastEnd ? null : new Gap(grid.startOf(firstEnd), lastEnd);
+    }
+
     /** How far progress may have taken the name's cursor before this life was created. It is 0 unless the life follows a DROP. */
     public static long passedBefore(QueryInfo life, ClusterView view) {
         QueryInfo dropped = droppedBefore(life, view.catalog());
@@ -116,6 +134,16 @@ public final class Lives {
     /** No progress that was given for the life's name by this time is later. */
     private static long passedBy(QueryInfo life, long time, ClusterView view) {
         return Math.max(life.givesEndsAfter(), clockAt(life, time, view));
+    }
+
+    /** Nothing keeps where a watermark on the data would have been, so in a hold it errs late. */
+    private static long unheldEndAt(WindowClock clock, long time, ClusterView view) {
+        if (clock instanceof WindowClock.Trailing trailing) {
+            return unheldEndAt(trailing.ahead(), time, view) - trailing.ms();
+        }
+        return clock instanceof WindowClock.OfData data && view.spells(data.streamId()).holds().clockAt(time) < time
+                ? time
+                : clock.unheld().endAt(time, view);
     }
 
     /** It errs late. A reader's clock is taken to be level with those under it. */

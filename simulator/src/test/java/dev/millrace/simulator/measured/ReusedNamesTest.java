@@ -1,5 +1,6 @@
 package dev.millrace.simulator.measured;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -129,6 +130,37 @@ final class ReusedNamesTest {
                 .singleElement()
                 .matches(notice -> isLossOf(notice, stamp));
         assertThat(Desk.noticesIn(desk.follow(cursorAfter(lines)), "q")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '"',
+            value = {
+                "true  | true  | QUERY q " + COUNT,
+                "true  | true  | QUERY q AS SELECT n FROM (SELECT COUNT(kw) AS n FROM TUMBLE(s, ts, INTERVAL '1 s') GROUP BY window_end) t",
+                "true  | true  | " + BACKFILLED + COUNT,
+                "true  | false | QUERY q AS SELECT n FROM counts",
+                "false | false | QUERY q " + COUNT
+            })
+    void soAreThoseThatWaitedInAHoldAtTheDrop(boolean isHeld, boolean isTold, String next) {
+        Desk desk = new Desk(STREAM + "CREATE QUERY q " + COUNT + "CREATE QUERY counts " + COUNT);
+        desk.world.runFor(3_000);
+        long stamp = desk.now();
+        desk.send(stamp);
+        if (isHeld) {
+            desk.fleet.hosts().forEach(host -> host.machine().pause());
+            desk.world.runFor(8_000);
+            desk.fleet.hosts().forEach(host -> host.machine().resume());
+            desk.world.runFor(1_000);
+        }
+        desk.sql("DROP QUERY q; CREATE " + next);
+        desk.world.runFor(25_000);
+
+        assertThat(desk.notices("q").stream().anyMatch(notice -> isLossOf(notice, stamp)))
+                .as("whether the hold's windows are told")
+                .isEqualTo(isTold);
+        assertThat(sumOf(desk.follow(new Cursor("q", 0L)))).isEqualTo(isHeld && !isTold ? 1 : 0);
     }
 
     @Test
