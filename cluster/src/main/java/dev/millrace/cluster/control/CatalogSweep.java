@@ -45,6 +45,7 @@ final class CatalogSweep {
         }
         if (view.cut().time() >= unusedAt && hasManyDropped()) {
             Set<Integer> stillUnused = view.catalog().unusedStreams();
+            stillUnused.removeIf(id -> view.sourceLosses().reachKeptResults(id, view.catalog()));
             int[] due = unused.stream()
                     .filter(stillUnused::remove)
                     .mapToInt(Integer::intValue)

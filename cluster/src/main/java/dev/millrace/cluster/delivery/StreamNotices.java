@@ -5,7 +5,7 @@ import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Lives;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.ShardId;
-import dev.millrace.cluster.view.SourceLosses;
+import dev.millrace.cluster.view.SourceReaders;
 import dev.millrace.cluster.view.Spread;
 import dev.millrace.cluster.view.WindowClock;
 import dev.millrace.engine.time.Gap;
@@ -125,37 +125,57 @@ final class StreamNotices {
         view.shortfalls().losses().stream()
                 .filter(loss -> loss.at() <= lastLossAt)
                 .forEach(loss -> tellLoss(loss, audience));
-        view.sourceLosses().all().filter(this::isTold).forEach(loss -> tellSourceLoss(loss, audience));
+        tellSourceLosses(view.sourceLosses().all().filter(this::isTold).toList(), List.of(), audience);
     }
 
     private void tellNewSourceLosses() {
         List<Change.SourceLost> news =
                 view.sourceLosses().all().filter(loss -> !isTold(loss)).toList();
-        List<Audience> everyone = news.isEmpty() ? List.of() : everyone();
-        for (Change.SourceLost loss : news) {
-            tellSourceLoss(
-                    loss,
-                    Stream.concat(endedDuring(loss.span()), everyone.stream()).toList());
-            lastSourceLosses.put(loss.streamId(), loss.span().to());
+        if (!news.isEmpty()) {
+            tellSourceLosses(news, leftBehind(), everyone());
+            news.forEach(loss -> lastSourceLosses.put(loss.streamId(), loss.span().to()));
         }
     }
 
     /** A source tells of its loss afterwards, when the subscriber may have left behind some of the lives that lack the rows. */
-    private Stream<Audience> endedDuring(Gap lost) {
+    private List<Audience> leftBehind() {
         return tracks.stream()
                 .flatMap(track -> view.catalog().rememberedLives(track.life().name()).stream()
                         .filter(life -> life.id() < track.life().id() && Start.givesResults(life))
-                        .filter(life -> lost.from() < life.endsAt() && life.endsAt() < lost.to())
-                        .map(life -> new Audience(track, life)));
+                        .map(life -> new Audience(track, life)))
+                .toList();
+    }
+
+    private void tellSourceLosses(List<Change.SourceLost> losses, List<Audience> leftBehind, List<Audience> audience) {
+        SourceReaders readers = new SourceReaders(view.catalog());
+        for (Change.SourceLost loss : joiningOverlaps(losses)) {
+            Stream<Audience> endedDuring = leftBehind.stream()
+                    .filter(each -> loss.span().from() < each.life.endsAt() && each.life.endsAt() < loss.span().to());
+            tellSourceLoss(loss, Stream.concat(endedDuring, audience.stream()).toList(), readers);
+        }
+    }
+
+    /** A source that goes on losing rows reports that each second. */
+    private static List<Change.SourceLost> joiningOverlaps(List<Change.SourceLost> losses) {
+        List<Change.SourceLost> joined = new ArrayList<>();
+        for (Change.SourceLost loss : losses) {
+            Change.SourceLost last = joined.isEmpty() ? null : joined.get(joined.size() - 1);
+            if (last != null && last.streamId() == loss.streamId() && loss.span().from() < last.span().to()) {
+                joined.set(joined.size() - 1, new Change.SourceLost(loss.streamId(), last.span().joinedWith(loss.span())));
+            } else {
+                joined.add(loss);
+            }
+        }
+        return joined;
     }
 
     private boolean isTold(Change.SourceLost loss) {
         return loss.span().to() <= lastSourceLosses.getOrDefault(loss.streamId(), 0L);
     }
 
-    private void tellSourceLoss(Change.SourceLost loss, List<Audience> audience) {
-        Spread spread = new Spread(view, query -> lackedBy(query, loss));
-        boolean isOfTable = view.catalog().table(loss.streamId()) != null;
+    private void tellSourceLoss(Change.SourceLost loss, List<Audience> audience, SourceReaders readers) {
+        Spread spread = new Spread(view, query -> lackedBy(query, loss, readers));
+        boolean isOfTable = view.catalog().stream(loss.streamId()).schema().isTable();
         tell(Notice.Cause.LOST, audience, life -> {
             Spread.Hit hit = spread.in(life);
             // A table keeps a key's old row until that key changes again.
@@ -165,9 +185,9 @@ final class StreamNotices {
         });
     }
 
-    private @Nullable Gap lackedBy(QueryInfo query, Change.SourceLost loss) {
+    private @Nullable Gap lackedBy(QueryInfo query, Change.SourceLost loss, SourceReaders readers) {
         Gap lost = loss.span();
-        if (SourceLosses.wouldHaveRead(query, loss, view.catalog())) {
+        if (readers.wouldHaveRead(query, loss)) {
             return stampsOf(query, lost);
         }
         return query.registration().streamId() == loss.streamId()

@@ -33,27 +33,26 @@ public final class SourceLosses implements ViewPart {
 
     /** Whether a live query, or one under it, has gone on without such rows. The test is for one state of the catalog. */
     public Predicate<QueryInfo> lackRows(ClusterView view) {
+        SourceReaders readers = new SourceReaders(view.catalog());
         Spread spread = new Spread(
                 view,
                 query -> spans.keySet().stream()
                         .map(streamId -> new Change.SourceLost(streamId, lastOf(streamId)))
-                        .filter(loss -> wouldHaveRead(query, loss, view.catalog()))
+                        .filter(loss -> readers.wouldHaveRead(query, loss))
                         .findFirst()
                         .map(Change.SourceLost::span)
                         .orElse(null));
         return query -> !spans.isEmpty() && spread.in(query) != null;
     }
 
-    /** Whether the query itself ran then, and the rows were records of its stream, or changes of a table that it joins. */
-    public static boolean wouldHaveRead(QueryInfo query, Change.SourceLost loss, Catalog catalog) {
-        TableInfo table = catalog.table(loss.streamId());
-        return Lives.ranIn(query, loss.span())
-                && (query.registration().streamId() == loss.streamId()
-                        ? !catalog.isReader(query)
-                        : table != null
-                                && table.isJoinedBy(
-                                        query.registration(),
-                                        catalog.stream(table.id()).name()));
+    /** Whether a query whose results are kept lacks some of this table's changes. */
+    public boolean reachKeptResults(int streamId, Catalog catalog) {
+        SourceReaders readers = new SourceReaders(catalog);
+        return spans.getOrDefault(streamId, List.of()).stream()
+                .reduce(Gap::joinedWith)
+                .map(span -> new Change.SourceLost(streamId, span))
+                .filter(loss -> catalog.queries().stream().anyMatch(query -> readers.wouldHaveRead(query, loss)))
+                .isPresent();
     }
 
     /** Rises whenever they may have changed. It is not the same on every node. */

@@ -106,6 +106,28 @@ final class SourceLossesTest {
         assertThat(desk.notices("plain")).isEmpty();
     }
 
+    @Test
+    void alsoOnceTheTableIsDropped() {
+        Desk desk = new Desk(KEYED);
+        report(desk, "t", desk.now());
+        List<Notice> told = desk.notices("joined");
+        desk.sql("DROP TABLE t CASCADE");
+        desk.world.runFor(60_000);
+
+        assertThat(desk.view(0).catalog().tables()).isEmpty();
+        assertThat(desk.notices("joined")).as("the dropped table's loss").hasSize(1).isEqualTo(told);
+    }
+
+    @Test
+    void aLossThatWentOnIsOneNoticeForALaterSubscriber() {
+        Desk desk = new Desk(KEYED);
+        for (int report = 0; report < 10; report++) {
+            report(desk, "t", desk.now());
+        }
+
+        assertThat(desk.notices("joined")).hasSize(1);
+    }
+
     private static void report(Desk desk, String source, long since) {
         desk.await(desk.nextNode()
                 .ingest(
