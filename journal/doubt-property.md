@@ -1,7 +1,7 @@
 # Testing that whatever differs is told
 
 `DoubtPropertyTest` generates stacks of 17 windows, sessions, counters, patterns, unions, joins and alarms. Each runs on a simulated cluster through up to two troubles, on arrival time or on either kind of watermark. It is compared
-with `run` over every row. The troubles are late starts, drops, reused names, backfills, replacements, falling counters, late rows, pauses, restarts, emptied disks and restores from a backup.
+with `run` over every row. The troubles are late starts, drops, reused names, backfills, replacements, falling counters, late rows, pauses, restarts, emptied disks and restores from a backup. In six more seeds a source loses rows, and reports that after the rules have changed.
 
 The cluster's course follows from the seed. Sinks post all through it. Afterwards a real HTTP server stands in front of a node, and HTTP, the Java client, `tail` and `SELECT` read from the start and from a later cursor.
 The client and `tail` are cut off twice, and `tail` is restarted from its cursor file. `run` also reads the log of each trial that had no fault or change of definitions.
@@ -17,7 +17,7 @@ The client and `tail` are cut off twice, and `tail` is restarted from its cursor
 
 ## On release 0.4.0
 
-Built against 71131938, the test fails 26 of its 36 seeds. These are the first faults of some:
+Built against 71131938, the test fails 26 of its first 36 seeds. These are the first faults of some:
 
 | Seeds | Fault |
 |---|---|

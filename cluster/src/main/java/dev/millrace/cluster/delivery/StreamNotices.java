@@ -133,7 +133,8 @@ final class StreamNotices {
                 view.sourceLosses().all().filter(loss -> !isTold(loss)).toList();
         if (!news.isEmpty()) {
             tellSourceLosses(news, leftBehind(), everyone());
-            news.forEach(loss -> lastSourceLosses.put(loss.streamId(), loss.span().to()));
+            news.forEach(
+                    loss -> lastSourceLosses.put(loss.streamId(), loss.span().to()));
         }
     }
 
@@ -150,7 +151,8 @@ final class StreamNotices {
         SourceReaders readers = new SourceReaders(view.catalog());
         for (Change.SourceLost loss : joiningOverlaps(losses)) {
             Stream<Audience> endedDuring = leftBehind.stream()
-                    .filter(each -> loss.span().from() < each.life.endsAt() && each.life.endsAt() < loss.span().to());
+                    .filter(each -> loss.span().from() < each.life.endsAt()
+                            && each.life.endsAt() < loss.span().to());
             tellSourceLoss(loss, Stream.concat(endedDuring, audience.stream()).toList(), readers);
         }
     }
@@ -160,8 +162,12 @@ final class StreamNotices {
         List<Change.SourceLost> joined = new ArrayList<>();
         for (Change.SourceLost loss : losses) {
             Change.SourceLost last = joined.isEmpty() ? null : joined.get(joined.size() - 1);
-            if (last != null && last.streamId() == loss.streamId() && loss.span().from() < last.span().to()) {
-                joined.set(joined.size() - 1, new Change.SourceLost(loss.streamId(), last.span().joinedWith(loss.span())));
+            if (last != null
+                    && last.streamId() == loss.streamId()
+                    && loss.span().from() < last.span().to()) {
+                joined.set(
+                        joined.size() - 1,
+                        new Change.SourceLost(loss.streamId(), last.span().joinedWith(loss.span())));
             } else {
                 joined.add(loss);
             }

@@ -1,6 +1,5 @@
 package dev.millrace.cluster.delivery;
 
-import java.util.stream.Stream;
 import dev.millrace.cluster.results.StoredWindow;
 import dev.millrace.cluster.view.Catalog;
 import dev.millrace.cluster.view.Change;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One name in one subscription, through the lives that it has yet to finish. */

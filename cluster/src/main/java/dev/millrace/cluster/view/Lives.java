@@ -141,7 +141,8 @@ public final class Lives {
         if (clock instanceof WindowClock.Trailing trailing) {
             return unheldEndAt(trailing.ahead(), time, view) - trailing.ms();
         }
-        return clock instanceof WindowClock.OfData data && view.spells(data.streamId()).holds().clockAt(time) < time
+        return clock instanceof WindowClock.OfData data
+                        && view.spells(data.streamId()).holds().clockAt(time) < time
                 ? time
                 : clock.unheld().endAt(time, view);
     }

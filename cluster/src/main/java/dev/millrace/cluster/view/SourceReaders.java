@@ -26,7 +26,9 @@ public final class SourceReaders {
         TableInfo table = catalog.table(source.id());
         return (table == null ? source.schema().isTable() : table.joinedBy().contains(streamId))
                 && tablesByQuery
-                        .computeIfAbsent(query.id(), id -> Joins.tablesOf(query.registration().wholePlan()))
+                        .computeIfAbsent(
+                                query.id(),
+                                id -> Joins.tablesOf(query.registration().wholePlan()))
                         .contains(source.name().key());
     }
 }

@@ -115,7 +115,10 @@ final class SourceLossesTest {
         desk.world.runFor(60_000);
 
         assertThat(desk.view(0).catalog().tables()).isEmpty();
-        assertThat(desk.notices("joined")).as("the dropped table's loss").hasSize(1).isEqualTo(told);
+        assertThat(desk.notices("joined"))
+                .as("the dropped table's loss")
+                .hasSize(1)
+                .isEqualTo(told);
     }
 
     @Test
