@@ -173,10 +173,10 @@ final class Rooms {
         return stops;
     }
 
-    /** A replica that waits for room does no harm while enough others go on to move the log's cut. */
+    /** A replica that waits for room does no harm while enough others go on to move the log's cut, or are expected back. */
     private boolean goesOnElsewhere(ShardId shard) {
         return view.replicaMembers(shard.partition()).stream()
-                        .filter(member -> member.up() && !isFull(member))
+                        .filter(member -> member.up() ? !isFull(member) : member.isActive())
                         .count()
                 >= Redundancy.holdersNeeded(view);
     }
