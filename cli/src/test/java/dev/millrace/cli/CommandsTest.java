@@ -214,7 +214,9 @@ class CommandsTest {
     }
 
     static void assertFails(Outcome outcome, int code, String text) {
-        assertThat(outcome.err()).startsWith("millrace: ").contains(text).hasLineCount(1);
+        // An ingest that takes over 5 s tells of its progress first.
+        String error = outcome.err().replaceFirst("(-- Sending to .*\\R)*", "");
+        assertThat(error).startsWith("millrace: ").contains(text).hasLineCount(1);
         assertThat(outcome.code()).isEqualTo(code);
     }
 

@@ -10,6 +10,7 @@ import dev.millrace.records.wire.Bytes;
 import io.microraft.RaftConfig;
 import io.microraft.RaftNode;
 import io.microraft.RaftNodeStatus;
+import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.log.RaftLog;
 import io.microraft.impl.state.RaftState;
@@ -427,9 +428,11 @@ final class Voter {
         LOG.info("Leading the voters in term {}", raft().term());
     }
 
-    /** If the library has nothing new to save, the next scrub asks again. */
+    /** The library takes none in an election. Then, or if it has nothing new to save, the next beat or scrub asks again. */
     void takeSnapshot() {
-        executor.stopIfFails(node.takeSnapshot());
+        if (raft().role() != RaftRole.CANDIDATE) {
+            executor.stopIfFails(node.takeSnapshot());
+        }
     }
 
     private RaftNodeStatus status() {

@@ -175,7 +175,9 @@ class PlacementControllerTest {
     @Test
     void oneFullNodeStopsNothingWhileAnotherRestarts() {
         forkAndFill();
-        map.forks().forEach(fork -> view.apply(new Change.ReplicasChanged(fork.shard().partition(), List.of(0, 1, 2))));
+        map.forks()
+                .forEach(fork ->
+                        view.apply(new Change.ReplicasChanged(fork.shard().partition(), List.of(0, 1, 2))));
         firstReplicasReports.putAll(reports);
         map.forks().forEach(fork -> report(fork.shard(), 0, List.of(), new FoldCost(fork.queryIds(), 1000, 0, 0)));
         view.apply(new Change.MemberChanged(view.member(2).with(Member.Standing.ACTIVE, false)));
