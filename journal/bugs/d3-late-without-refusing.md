@@ -5,7 +5,8 @@ and an independent tester [deep layers](l3-stop-takes-back-windows.md), which ea
 
 **Still open.** `DeepLayersTest` shows the last, and `CrowdTest` the bystanders. `OverloadDelayTest` shows that what full links let in is late, with a p99 of 0.7 s. Only the benchmark shows the others, since they need real time.
 
-Seed 63 of the simulator fails `Prompt`, with a window that took 301 ms, and is marked in `SimulationTest`. The cause was not traced. Seed 40010 once failed it with 435 ms, but passes at 703aa6f7, so it has no mark.
+Seeds 63 and 40010 of the simulator once failed `Prompt`, with 301 and 435 ms, and now take other courses. `SimulatedStormTest` has a scene in their place: on cores that are 30 times slower, results take 1.4 s and nothing is refused.
+Acknowledgments then take a second, which is a true stall, so that healthy run has marks too. The marks on large fleets that were traced also came from true stalls, which were the collector's pauses.
 
 ## Tried for deep layers, and left out
 

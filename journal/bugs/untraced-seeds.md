@@ -13,7 +13,7 @@ About 1,500 seeds from 1000201 on were run by a model that tested the simulator,
 | 1001694 | `Converges` | The cluster did not mend after a lost disk or node |
 
 Nine of about 950 further seeds failed there too. On 0.5.0, seed 1000048 once failed `Prompt` as 1001485 did. None has a marked test.
-Run again on a later build, 1000048, 1000249, 1000669, 1000935, 1001485 and 1001694 pass, which does not show that their causes are gone. Seed 1000919 was traced to [W97](w97-doubt-after-early-power-cuts.md).
+Run again on a later build, 1000048, 1000249, 1000669, 1000935, 1001485 and 1001694 pass, which does not show that their causes are gone. The two with `accepted_at` 7 ms past its bound, and 1000935 and 1001694, were never traced. Seed 1000919 was traced to [W97](w97-doubt-after-early-power-cuts.md).
 
 At c2e4d064, 13 of 420 new seeds failed.
 
@@ -23,4 +23,4 @@ At c2e4d064, 13 of 420 new seeds failed.
 | 2610035 | `Converges` | [W79](w79-corrected-clocks-are-doubted.md), which is fixed |
 | 3610043 | `Converges` | A subscription stood at one time for some of its queries for over a minute, though the cluster was ready and no shard lagged. Its nodes plan on 140 kB. Untraced |
 | 3610050 | `Posted` | A sink resolved a key that was still raised, after its alarm was dropped and created again while it was paused. It passes since sinks' refreshes changed. Untraced |
-| 3610055 | `Converges` | A node that had joined was not ready after a minute, since its results were 200 ms behind, beside forks that lagged by 30 s. Its nodes plan on 1.5 MB. Untraced |
+| 3610055 | `Converges` | A node that had joined was not ready after a minute, since its results were 200 ms behind, beside forks that lagged by 30 s. It still fails: all three nodes say that their results are behind, ordinary shards lag by 0.5 s and forks by a minute, and records are slowed but not refused. That looks like [D3](d3-late-without-refusing.md), on nodes that plan on 1.5 MB as in [K29](k29-tiny-memories.md) |

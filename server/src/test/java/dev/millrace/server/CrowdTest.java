@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -28,6 +30,8 @@ class CrowdTest {
     private static final int DEAF_READERS = 2000;
     private static final long LOAD_MS = 6000;
     private static final byte[] RECORDS = post("/v1/streams/s/records", "k\n" + "12345\n".repeat(200));
+    private static final byte[] SUBSCRIBE =
+            post("/v1/subscribe", "Connection: close\r\n", "{\"queries\":[{\"name\":\"q0\",\"after\":0}]}");
 
     /** How long an accepted request took, and how many others were answered meanwhile. */
     private record Wait(long ms, long replies) {}
@@ -126,6 +130,58 @@ class CrowdTest {
         }
     }
 
+    @KnownBug(value = "H55", shows = "the longest silence", race = true)
+    @Test
+    void aNodeThatRestartsOnABusyCoreKeepsItsSubscribersBeat() throws Exception {
+        List<Process> processes = new ArrayList<>(List.of(startNode()));
+        try {
+            awaitTaken(post("/v1/sql", "CREATE STREAM s (k INT)"));
+            String query = "CREATE QUERY q%d AS SELECT COUNT(*) AS n FROM TUMBLE(s, accepted_at, INTERVAL '1' SECOND)"
+                    + " WHERE k > %<d GROUP BY window_end;";
+            awaitTaken(post(
+                    "/v1/sql",
+                    IntStream.range(0, 5000).mapToObj(query::formatted).collect(Collectors.joining())));
+            for (int body = 0; body < 50; body++) {
+                awaitTaken(RECORDS);
+            }
+            processes.get(0).destroyForcibly().waitFor();
+            processes.add(startNode());
+            awaitTaken(SUBSCRIBE);
+            for (int rival = 0; rival < 6; rival++) {
+                processes.add(new ProcessBuilder("taskset", "-c", firstCore(), "head", "-c", "1000G", "/dev/zero")
+                        .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                        .start());
+            }
+
+            assertThat(longestSilenceMs()).as("the longest silence").isLessThan(400);
+        } finally {
+            for (Process process : processes) {
+                process.destroyForcibly().waitFor();
+            }
+        }
+    }
+
+    /** Of subscriptions that are opened as soon as the node takes them. */
+    private long longestSilenceMs() throws InterruptedException {
+        long longestMs = 0;
+        for (long endMs = Long.MAX_VALUE; nowMs() < endMs; Thread.sleep(20)) {
+            try (SocketChannel socket = SocketChannel.open(address.httpSocket())) {
+                socket.write(ByteBuffer.wrap(SUBSCRIBE));
+                if (isAccepted(socket)) {
+                    endMs = Math.min(endMs, nowMs() + LOAD_MS);
+                    for (long heardAtMs = nowMs();
+                            heardAtMs < endMs && socket.read(reply.clear()) > 0;
+                            heardAtMs = nowMs()) {
+                        longestMs = Math.max(longestMs, nowMs() - heardAtMs);
+                    }
+                }
+            } catch (IOException notYetListening) {
+                // It is asked again.
+            }
+        }
+        return longestMs;
+    }
+
     private Process startNode() throws IOException {
         List<String> command = new ArrayList<>(List.of("taskset", "-c", firstCore()));
         command.addAll(NodeProcessTest.commandFor(scratch, address, "-Xmx1g"));
@@ -189,8 +245,12 @@ class CrowdTest {
     }
 
     private static byte[] post(String path, String body) {
-        return ("POST " + path + " HTTP/1.1\r\nContent-Type: text/csv\r\nContent-Length: " + body.length() + "\r\n\r\n"
-                        + body)
+        return post(path, "", body);
+    }
+
+    private static byte[] post(String path, String headers, String body) {
+        return ("POST " + path + " HTTP/1.1\r\n" + headers + "Content-Type: text/csv\r\nContent-Length: "
+                        + body.length() + "\r\n\r\n" + body)
                 .getBytes(StandardCharsets.US_ASCII);
     }
 

@@ -8,6 +8,7 @@ import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.fleet.Host;
 import dev.millrace.simulator.fleet.Shape;
+import dev.millrace.testkit.KnownBug;
 import java.nio.charset.StandardCharsets;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -107,6 +108,22 @@ class BoundedStepsTest {
         scene.world.runFor(5000);
         assertThat(scene.windows()).hasSize(1);
         assertThat(scene.lines).anyMatch(ResultLine.Ended.class::isInstance);
+    }
+
+    @KnownBug(value = "H54", shows = "its usual end")
+    @Test
+    void soDoesOneWhoseReplayIsInterruptedThreeTimes() {
+        Scene scene = sceneWithADropThatIsNotReached();
+        for (int cut = 0; cut < 3; cut++) {
+            scene.machine(0).kill();
+            scene.world.runFor(3100);
+        }
+        scene.machine(0).setCpuTaskMicros(0);
+        scene.machine(0).kill();
+        scene.world.runFor(30_000);
+        scene.subscribe(0, "p");
+        scene.world.runFor(5000);
+        assertThat(scene.lines).as("its usual end").anyMatch(ResultLine.Ended.class::isInstance);
     }
 
     @Test

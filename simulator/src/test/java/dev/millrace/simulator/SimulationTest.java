@@ -94,14 +94,6 @@ class SimulationTest {
         assertThat(Simulation.run(502, line -> {}).acknowledged()).isPositive();
     }
 
-    /** When it was chosen, this seed had a window of short panes that took 301 ms. */
-    @Test
-    @Execution(ExecutionMode.CONCURRENT)
-    @KnownBug(value = "D3", shows = "Prompt:", race = true)
-    void windowsOfShortPanesArePrompt() {
-        assertThat(Simulation.run(63, line -> {}).acknowledged()).isPositive();
-    }
-
     @Execution(ExecutionMode.CONCURRENT)
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})

@@ -9,6 +9,7 @@ import dev.millrace.bench.workload.Load;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.routing.Routers;
 import dev.millrace.records.wire.Bytes;
+import dev.millrace.testkit.KnownBug;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -70,6 +71,26 @@ class SimulatedStormTest {
             assertThat(worstMs(report)).isGreaterThan(worstMs(usual) * 3 / 2);
             assertThat(report.wrong() + report.missing()).isZero();
         });
+    }
+
+    @KnownBug(value = "D3", shows = "the worst delay with no refusal")
+    @Test
+    void aLoadThatSlowCoresCannotServeInTimeIsRefused() throws IOException {
+        StormOutcome outcome = run(hardware(30, 1000));
+
+        assertThat(hasRefusals(outcome) ? 0 : worstMs(outcome.report()))
+                .as("the worst delay with no refusal")
+                .isLessThan(300);
+    }
+
+    @KnownBug(value = "D3", shows = "the marks with no fault or refusal")
+    @Test
+    void orElseItIsNotMarked() throws IOException {
+        StormOutcome outcome = run(hardware(30, 1000));
+
+        assertThat(outcome.report().marks().values())
+                .as("the marks with no fault or refusal")
+                .allMatch(count -> count == 0 || hasRefusals(outcome));
     }
 
     @Test
@@ -145,6 +166,10 @@ class SimulatedStormTest {
 
     private static Hardware hardware(double cpuSlowdown, double linkMbS) {
         return new Hardware(5, 5, 1, 1024, cpuSlowdown, 1000, linkMbS, 500, 1000, 0, 0);
+    }
+
+    private static boolean hasRefusals(StormOutcome outcome) {
+        return outcome.bySecond().stream().anyMatch(second -> second.refusals() > 0);
     }
 
     private static long worstMs(Report report) {

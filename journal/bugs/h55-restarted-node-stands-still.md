@@ -1,4 +1,4 @@
-# A node that has just restarted stands still
+# H55: a node that has just restarted stands still
 
 **How it showed.** On an overloaded machine, the outside check saw restarted nodes send a subscriber nothing for 2.1 to 4.6 s, against P28.
 
@@ -12,3 +12,7 @@ recent ticks in code that is still cold. So sockets and the timer for `progress`
 
 **What is left.** In two more runs that stack was gone, but after a restart of all nodes one subscriber still heard nothing for 2,070 ms. The machine was busier than before. The loop stood still for up to 945 ms at a time, in Raft's
 replay and in handling frames, which can start replicas too. Those starts are not queued yet.
+
+**Still open.** `CrowdTest.aNodeThatRestartsOnABusyCore...` is marked. Its node shares one core with six busy processes, so it shows the silence without telling how much of it a better order of work could spare.
+
+A restarted node also took 88 s to be ready in the outside check's seed 78, on four cores that three nodes, their clients and a simulator shared. `status` named heavy forks that were up to 74 s behind, so that wait was for CPU.
