@@ -15,6 +15,7 @@ import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.fleet.Host;
+import dev.millrace.testkit.KnownBug;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -254,6 +255,25 @@ class TablesTest {
 
     @Test
     void aNodeThatWasAwayReplacesATableThatFillsItsShare() {
+        returnWithAStaleTable();
+        scene.world.runFor(20_000);
+
+        assertThat(scene.await(scene.node(0).status()).problems()).isEmpty();
+    }
+
+    @KnownBug(value = "H42", shows = "whether both copies were held")
+    @Test
+    void andNeverHoldsBothCopies() {
+        returnWithAStaleTable();
+        long oneCopy = scene.machine(0).memory().share(MemoryUse.TABLES).usedBytes();
+
+        assertThat(scene.world.runUntil(
+                        () -> scene.machine(2).memory().share(MemoryUse.TABLES).usedBytes() > oneCopy * 3 / 2, 20_000))
+                .as("whether both copies were held")
+                .isFalse();
+    }
+
+    private void returnWithAStaleTable() {
         scene.sql(0, "CREATE TABLE notes (id BIGINT PRIMARY KEY, note VARCHAR)");
         loadNotes();
         long heapBytes = scene.machine(0).memory().share(MemoryUse.TABLES).usedBytes() * 7 / 2;
@@ -263,9 +283,6 @@ class TablesTest {
         away.machine().kill();
         scene.world.runFor(60_000);
         away.release();
-        scene.world.runFor(20_000);
-
-        assertThat(scene.await(scene.node(0).status()).problems()).isEmpty();
     }
 
     private void loadNotes() {
