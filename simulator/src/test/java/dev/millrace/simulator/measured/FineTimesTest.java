@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.testkit.KnownBug;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -33,6 +35,13 @@ final class FineTimesTest {
         assertThat(Desk.only(ResultLine.Window.class, desk.follow(new Cursor("q", 0L))))
                 .as("windows")
                 .hasSize(windows);
+    }
+
+    @Test
+    @KnownBug(value = "G56", shows = "windows")
+    void soDoAFormatAndAConstantsCast() {
+        soDoesWhateverIsComputedFromIt("TO_CHAR(TO_TIMESTAMP(x), 'US') = '123400'");
+        soDoesWhateverIsComputedFromIt("CAST(TIMESTAMPTZ '2007-01-01 00:00:00.1226+00' AS TIMESTAMPTZ(3)) = ts");
     }
 
     /** Each is true in PostgreSQL. */
