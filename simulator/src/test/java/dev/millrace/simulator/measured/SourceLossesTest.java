@@ -10,6 +10,7 @@ import dev.millrace.records.Notice;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
+import dev.millrace.testkit.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -74,6 +75,23 @@ final class SourceLossesTest {
         report(desk, "other", lostAt);
 
         assertThat(Desk.noticesIn(live, "joined")).anyMatch(notice -> notice.covers(lostAt));
+    }
+
+    @Test
+    @KnownBug(value = "A36", shows = "the dropped query's sink")
+    void andItsSink() {
+        Desk desk = new Desk(
+                KEYED + "; CREATE SINK k FROM plain WITH (connector = 'http', format = 'json', url = '" + URL + "')");
+        long lostAt = desk.now();
+        desk.sql("DROP QUERY plain");
+        desk.world.runFor(5_000);
+        report(desk, "other", lostAt);
+        desk.world.runFor(10_000);
+
+        assertThat(desk.fleet.webhooks().postsTo(URL).stream().flatMap(post -> post.elements().stream()))
+                .anyMatch(line -> line.containsKey("ends_at"))
+                .as("the dropped query's sink")
+                .anyMatch(line -> line.containsKey("short"));
     }
 
     @ParameterizedTest
