@@ -13,6 +13,7 @@ import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.fleet.Host;
+import dev.millrace.testkit.KnownBug;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -126,6 +127,23 @@ class RepeatedRequestsTest {
         assertThat(isRefused(scene.node(0).status()))
                 .as("the absent voter is still awaited")
                 .isTrue();
+    }
+
+    @KnownBug(value = "H56", shows = "when the log took the consent")
+    @Test
+    void consentThatWasHeldOnItsWayToTheLeaderIsNotTaken() {
+        String leader = scene.await(scene.node(0).status()).leader();
+        int asked = scene.machine(0).address().equals(leader) ? 1 : 0;
+        String origin = scene.machine(asked).address();
+        scene.world.network().setSlowLinks((from, to) -> from.equals(origin), 60_000);
+        assertThat(isRefused(scene.node(asked).acceptLoss())).isTrue();
+        long gaveUpAt = scene.world.wallMs();
+        scene.world.network().setSlowLinks((from, to) -> false, 0);
+        scene.world.runFor(70_000);
+
+        assertThat(((Node) scene.node(2)).view().losses().acceptedAt())
+                .as("when the log took the consent")
+                .isLessThan(gaveUpAt);
     }
 
     private boolean isRefused(CompletableFuture<?> reply) {
