@@ -11,4 +11,4 @@ That is the bound by which a fold was already called costly.
 
 **Tests.** `FoldLimitsTest.oneFoldThatNeedsMoreThanACoreIsBlamed` and `cheapOnesThatNeedAsMuchTogetherAreNot`.
 
-**Cost.** A worker reads its CPU time once more for each batch, and a busy one traces about 1% of its work. Costly queries that keep a worker over half busy now go to forks, though the node may not yet be refusing.
+**Cost.** A worker reads its CPU time once more for each batch of over a million units, and a busy one traces about 1% of its work. Costly queries that keep a worker over half busy now go to forks, though the node may not yet be refusing.

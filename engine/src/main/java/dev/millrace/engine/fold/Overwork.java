@@ -22,6 +22,9 @@ final class Overwork {
     /** What is left of that falls by about half with so many rows. */
     private static final long ROWS_FOR_HALF_AN_INDEX = 1 << 18;
 
+    /** Reading the time is a call to the system, so a smaller batch goes by its count. */
+    private static final long LEAST_TIMED_WORK = 1_000_000;
+
     final WorkAllowance allowance;
 
     /** The work of each fold since tracing began. */
@@ -78,7 +81,9 @@ final class Overwork {
 
     /** For one that was not given up. */
     void onBatchDone() {
-        strain.onBatchDone(effort.work() - beganWork, limits.cpuNanos().getAsLong() - beganCpuNanos);
+        long work = effort.work() - beganWork;
+        strain.onBatchDone(
+                work, work < LEAST_TIMED_WORK ? work : limits.cpuNanos().getAsLong() - beganCpuNanos);
     }
 
     /** Starts afresh, and gives the costly folds that have kept the thread busy, if the batch was given up for that. */
