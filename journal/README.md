@@ -99,6 +99,7 @@ Each file records one design decision: the problem, what was tried and measured,
 - [promise-check-0.4.0](promise-check-0.4.0.md): A promise check of 0.4.0
 - [promise-check-0.5.0](promise-check-0.5.0.md): A promise check of 0.5.0
 - [promise-check-0.5.0-again](promise-check-0.5.0-again.md): A second, with clocks, full disks, racks and TLS
+- [promise-check-0.5.0-third](promise-check-0.5.0-third.md): A third, with sinks and planned restarts
 - [promise-checker](promise-checker.md): A second, black-box checker
 - [promises-again](promises-again.md): Checking every promise again
 - [prompt-in-overload](prompt-in-overload.md): Keeping accepted records prompt in an overload

@@ -99,3 +99,31 @@ New tests are left out, and so are files that only gained tests. `check` is unch
 
 After this review, K29's two seeds were put back, P25's new cause was noted as an exception, and P40 names C50 again.
 A second model read the later change to `SerialAlarm`, which expects a mark on a hold that overlaps a loss. It follows a documented rule, and is as strict, since marks are still compared exactly.
+
+## Changes after 6bc219cd
+
+A model that wrote none of these changes read them up to e7985465. The tests were not run for these verdicts. New tests are left out.
+
+**No `@KnownBug` mark was added to a test that passed at 6bc219cd.** All the new marks are on new tests.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `judge.py` | Stalls and faults under 3 s apart count as one, so marks after them are excused for longer | **Looser**, and P25 is weaker with it: the rule was documented in the same commit. It could hide marks that last too long after a run of faults |
+| `notices.py` | A `lost` notice may span the windows that a hold kept open at a `DROP` | A little **looser**: it allows one more cause. The span must be exact |
+| `RandomStack`, for `DoubtPropertyTest` | Each session or pattern over another query owes results from 2 s later | **Looser**. It follows the documented rule for a new input's first window, but applies to every input, so it could hide a wrong result with no mark there |
+| `WideSubscriptionTest` | It is skipped if the node says "no tick for 2 s" and had under three quarters of its core | **Looser**: on a busy machine, a real stall is skipped too |
+| `LostPiecesTest.progressGoesOnWhile...` | Deleted, with the change that it was written for | **Looser**. It passed without that change too, so it could have stayed. N10 is wider again |
+| `SimulationTest.windowsOfShortPanesArePrompt` | This race for D3 is deleted. `SimulatedStormTest` has two new marks for D3 | Stricter, since those must fail. A little **looser** too, since they show another case than short panes |
+| `CommandsTest.assertFails` | Lines of progress may come before the error | A little **looser**, for a sound reason. The error must still be one line |
+| `MovedKeysTest` | G32's mark is gone. All of a key's order is checked, over more moves. The case of too many keys checks only that the room is full | Stricter on order. **Looser** in that it no longer checks the stop, or its advice to add heap |
+| `FoldLimitsTest` | H21's mark is gone. The case is now timed, and just the costly fold must be blamed | Stricter |
+| `OwnStartMarksTest` | The old cases of M4 and A26 must pass. Their marks are on new, narrower cases | Stricter |
+| `SmallerHeapTest`, `QueriesThatFitTest`, `LayersOnFullDisksTest`, `FineTimesTest`, `FullArchiveDiskTest`, `HttpReceiversTest` | The marks C50, H20, H22, M5, N22 and N23 are gone | Stricter |
+| `RepeatedRequestsTest` | H14's marked test is deleted, since the fix is in the HTTP server | As strict: it never passed. A new mark, H56, is for consent that is held between nodes |
+| `KafkaInStopTest`, `DoubtfulFileTimesTest`, `ReusedNamesTest` | More cases or assertions | Stricter |
+| `HttpFixture`, `AccessOverHttpTest`, `ConnectionTest` | The new limit on a consent's age is set out of reach | As strict |
+| `StraysTest` | Its room is 400 bytes, not 500, since strays take less | As strict |
+| `AbsentNodesTest`, `DeliveryTest`, `DerivedMemoryTest`, `EndedNamesTest`, `MergeTest`, `TablesTest`, `ThrowawayClusterTest`, and helpers | They follow changed interfaces, or share code with new tests | As strict |
+| `check`, P40 | A full check includes the fault run. P40 loses C50's exception | Stricter |
+
+After this review, P25's new exception was noted. Two more tests changed. `DiskWritersTest.resultsOutlast...` holds its reader up with two large windows in place of 15 small ones, since small ones now pass a full disk. `postgres-answers.txt` wants the `EPOCH` of a scaled interval, which was refused.

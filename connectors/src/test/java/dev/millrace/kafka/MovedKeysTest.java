@@ -2,6 +2,7 @@ package dev.millrace.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.millrace.connector.Fields;
@@ -10,6 +11,7 @@ import dev.millrace.records.ColumnType;
 import dev.millrace.records.Name;
 import dev.millrace.records.Schema;
 import dev.millrace.records.Watermark;
+import dev.millrace.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -94,6 +96,16 @@ class MovedKeysTest {
                 IntStream.range(0x100, 0x200).mapToObj(key -> (char) key + "1").collect(Collectors.joining(" "));
 
         assertThatThrownBy(() -> merged(STREAM, true, 3, keys, "k1")).hasMessageContaining("whether it is full");
+    }
+
+    @KnownBug(value = "G57", shows = "whether it is full")
+    @Test
+    void aStreamsBacklogIsReadHoweverManyKeysItHasIfNoneHasMoved() {
+        String keys =
+                IntStream.range(0x100, 0x200).mapToObj(key -> (char) key + "1").collect(Collectors.joining(" "));
+
+        assertThatCode(() -> assertThat(merged(STREAM, true, 3, keys, "k1")).hasSize(257))
+                .doesNotThrowAnyException();
     }
 
     private static void assertOrderIsKept(Schema stream, boolean looksAhead, int mostInAFetch, String... texts) {
