@@ -235,14 +235,16 @@ final class DiskWritersTest {
     void resultsOutlastTheirRetentionWhileAnotherQueryHasYetToReadThem() {
         start(SMALL);
         String windows =
-                " WITH (retention = '2 seconds') AS SELECT id FROM HOP(s, accepted_at, INTERVAL '1' SECOND, INTERVAL '15' SECOND) GROUP BY window_end, id;";
+                " WITH (retention = '2 seconds') AS SELECT %s FROM HOP(s, accepted_at, INTERVAL '1' SECOND, INTERVAL '3' SECOND) GROUP BY window_end, id;";
         scene.sql(
                 0,
-                "CREATE QUERY low" + windows + "CREATE QUERY unread" + windows
-                        + "CREATE QUERY high AS SELECT COUNT(*) AS n FROM low GROUP BY window_end");
+                "CREATE QUERY low" + windows.formatted("REPEAT(CAST(id AS VARCHAR), 200) AS note")
+                        + "CREATE QUERY unread" + windows.formatted("id")
+                        + "CREATE QUERY high AS SELECT COUNT(note) AS n FROM low GROUP BY window_end");
         scene.world.runFor(1000);
         scene.await(scene.ingest(0, LongStream.range(1000, 1100)));
-        leaveRoom(3 * MIB);
+        // Results still have room, and large batches of derived rows have none.
+        leaveRoom(1280 << 10);
         scene.world.runFor(60_000);
         assertThat(status().problems()).anyMatch(problem -> problem.contains("query low are kept past"));
         assertThatThrownBy(() -> scene.subscribe(0, "unread")).rootCause().hasMessageContaining("deleted");
@@ -252,7 +254,7 @@ final class DiskWritersTest {
         scene.subscribe(0, "high");
         scene.world.runFor(30_000);
         assertThat(scene.lines).noneMatch(ResultLine.Stopped.class::isInstance);
-        assertThat(scene.results()).hasSize(15).containsOnly(100L);
+        assertThat(scene.results()).hasSize(3).containsOnly(100L);
         assertThatThrownBy(() -> scene.subscribe(0, "low")).rootCause().hasMessageContaining("deleted");
     }
 
