@@ -127,3 +127,4 @@ A model that wrote none of these changes read them up to e7985465. The tests wer
 | `check`, P40 | A full check includes the fault run. P40 loses C50's exception | Stricter |
 
 After this review, P25's new exception was noted. Two more tests changed. `DiskWritersTest.resultsOutlast...` holds its reader up with three large windows in place of 15 small ones, since small ones now pass a full disk. `postgres-answers.txt` wants the `EPOCH` of a scaled interval, which was refused.
+`WideSubscriptionTest` lost its skip, and is now marked as a race for D6, though it had mostly passed. Nobody else has checked these three changes.

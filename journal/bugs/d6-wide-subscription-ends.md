@@ -17,3 +17,5 @@ That test failed once beside other work, since its node had only a part of its o
 **Cost.** On one core the last of 199,000 names begins 4 s after the reply's head, and the first at once. Each instalment reads stored results by itself.
 
 **Still in one turn.** Names are resolved against one view, so that all cursors from now agree. That takes about 0.4 s for 199,000 on one cold core. A node whose view has jumped also refreshes them all at once.
+
+**Open again.** The test [failed four times on a busy machine](t1-one-core-node-got-a-tenth-of-it.md), and is marked as a race.

@@ -24,3 +24,5 @@ At c2e4d064, 13 of 420 new seeds failed.
 | 3610043 | `Converges` | A subscription stood at one time for some of its queries for over a minute, though the cluster was ready and no shard lagged. Its nodes plan on 140 kB. Untraced |
 | 3610050 | `Posted` | A sink resolved a key that was still raised, after its alarm was dropped and created again while it was paused. It passes since sinks' refreshes changed. Untraced |
 | 3610055 | `Converges` | A node that had joined was not ready after a minute, since its results were 200 ms behind, beside forks that lagged by 30 s. It still fails: all three nodes say that their results are behind, ordinary shards lag by 0.5 s and forks by a minute, and records are slowed but not refused. That looks like [D3](d3-late-without-refusing.md), on nodes that plan on 1.5 MB as in [K29](k29-tiny-memories.md) |
+
+Seed 4100060 fails `Converges`, at 6bc219cd too. Seed 4100077 fails `Prompt` at e7e176a7, and passes at 6bc219cd. Neither has been traced.

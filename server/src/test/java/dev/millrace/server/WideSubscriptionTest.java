@@ -1,21 +1,18 @@
 package dev.millrace.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import dev.millrace.server.runtime.Address;
 import dev.millrace.server.runtime.FreePorts;
+import dev.millrace.testkit.KnownBug;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -31,6 +28,7 @@ class WideSubscriptionTest {
     private final HttpClient http =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
+    @KnownBug(value = "D6", shows = "no tick for 2 s", race = true)
     @Test
     void itGivesItsResults(@TempDir Path scratch) throws Exception {
         // Other tests run on that core too. Where nice is not allowed to put the node before them, it only warns.
@@ -54,15 +52,9 @@ class WideSubscriptionTest {
             String cursors = IntStream.range(0, QUERIES)
                     .mapToObj(k -> "{\"name\":\"q" + k + "\",\"after\":0}")
                     .collect(Collectors.joining(",", "{\"queries\":[", "]}"));
-            CoreUse before = CoreUse.read(node);
             try (Stream<String> lines = post("/v1/subscribe", cursors).body()) {
-                String first = lines.filter(line -> !line.contains("\"progress\""))
-                        .findFirst()
-                        .orElseThrow();
-                assumeFalse(
-                        first.contains("no tick for 2 s") && CoreUse.read(node).wasSharedSince(before),
-                        "other processes took the node's core");
-                assertThat(first).contains("\"q7\"");
+                assertThat(lines.filter(line -> !line.contains("\"progress\"")).findFirst())
+                        .hasValueSatisfying(line -> assertThat(line).contains("\"q7\""));
             }
         } finally {
             node.destroyForcibly().waitFor();
@@ -92,27 +84,5 @@ class WideSubscriptionTest {
                         .POST(HttpRequest.BodyPublishers.ofString(body))
                         .build(),
                 HttpResponse.BodyHandlers.ofLines());
-    }
-
-    /** For how long the node's core has run anything, and the node. */
-    private record CoreUse(long busyMs, long nodeMs) {
-        private static final int MS_IN_A_JIFFY = 10;
-
-        static CoreUse read(Process node) throws IOException {
-            Matcher userNiceSystem = Pattern.compile("cpu" + CrowdTest.firstCore() + " (\\d+) (\\d+) (\\d+)")
-                    .matcher(Files.readString(Path.of("/proc/stat")));
-            assertThat(userNiceSystem.find()).isTrue();
-            long jiffies = IntStream.rangeClosed(1, 3)
-                    .mapToLong(group -> Long.parseLong(userNiceSystem.group(group)))
-                    .sum();
-            return new CoreUse(
-                    jiffies * MS_IN_A_JIFFY,
-                    node.info().totalCpuDuration().orElseThrow().toMillis());
-        }
-
-        /** Whether the node had under three quarters of what the core did. */
-        boolean wasSharedSince(CoreUse earlier) {
-            return (nodeMs - earlier.nodeMs) * 4 < (busyMs - earlier.busyMs) * 3;
-        }
     }
 }
