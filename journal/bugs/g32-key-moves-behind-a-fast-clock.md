@@ -19,4 +19,4 @@ To keep each message of every moved key would take memory for most of the backlo
 
 **Tests.** `MovedKeysTest`, with 300 seeds of keys that move four times, and `KafkaChangedTopicsTest` on a real broker.
 
-**Cost.** Such a backlog is read twice, and nothing is written during the first reading. A model that tested the fix ran a connector of 256 MB out of memory with 1.5 million keys. It now stops and asks for more heap. We kept the fix, since a wrong table is worse than a loud stop. A stream stops there too, unless it has `--skip-lost`, which tells its subscribers. A fetch whose stamps are out of order has its keys hashed.
+**Cost.** Such a backlog is read twice, and nothing is written during the first reading. A model that tested the fix ran a connector of 256 MB out of memory with 1.5 million keys. It then stopped and asked for more heap, which was [G57](g57-streams-backlog-has-too-many-keys.md). A fetch whose stamps are out of order has its keys hashed.

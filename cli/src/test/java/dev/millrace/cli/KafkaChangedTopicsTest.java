@@ -7,7 +7,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -65,26 +64,34 @@ class KafkaChangedTopicsTest extends KafkaFixture {
                 .containsExactly(1L, 2L);
     }
 
+    /** Each key moves, and its first row is behind one from a fast clock. */
     @Test
-    void aBacklogWithTooManyKeysSaysWhatToDo() throws Exception {
-        client.sql("CREATE STREAM events (id BIGINT); CREATE TABLE things (id BIGINT PRIMARY KEY)");
+    void soDoesABacklogWhoseKeysDoNotFitTheHeap() throws Exception {
+        client.sql("CREATE STREAM events (id BIGINT, ts TIMESTAMP)");
+        client.sql("CREATE TABLE things (id BIGINT PRIMARY KEY, ts TIMESTAMP)");
         createTopics(2, "events");
         try (KafkaProducer<String, String> producer = broker.producer(Map.of())) {
-            for (int n = 0; n < 6_000; n++) {
-                producer.send(new ProducerRecord<>("events", n + " ".repeat(10_000), "{\"id\": " + n + "}"));
+            producer.send(reading("events", 0, "fast", -1, YEAR_2020 + 60_000));
+            for (int n = 0; n < 12_000; n++) {
+                int id = Math.min(n, 11_999 - n);
+                producer.send(reading("events", n / 6_000, id + " ".repeat(10_000), id, YEAR_2020 + n));
             }
         }
 
-        onSmallHeap("events").assertExits(1, "MILLRACE_OPTS=-Xmx");
-        onSmallHeap("things", "--skip-lost").assertExits(1, "MILLRACE_OPTS=-Xmx");
-        stopConnectors();
-        onSmallHeap("events", "--skip-lost");
-        await(() -> Logs.sizeOf(client, "events") == 6_000);
+        for (String name : List.of("events", "things")) {
+            onSmallHeap(name).awaitOutput("looked through several times");
+            await(() -> Logs.sizeOf(client, name) == 12_001);
+            stopConnectors();
+
+            List<Object> times = Logs.column(client, name, "ts");
+            for (int id = 0; id < 6_000; id++) {
+                assertThat(times.indexOf(YEAR_2020 + id)).isBetween(0, times.indexOf(YEAR_2020 + 11_999 - id));
+            }
+        }
     }
 
-    private ChildJvm onSmallHeap(String... arguments) throws Exception {
-        String[] command = command(Stream.concat(Stream.of("in", "--topic=events"), Stream.of(arguments))
-                .toArray(String[]::new));
+    private ChildJvm onSmallHeap(String name) throws Exception {
+        String[] command = command("in", name, "--topic=events");
         ChildJvm connector = new ChildJvm(
                 Files.createTempFile(dir, "small", ".log"), List.of("-Xmx160m"), Millrace.class.getName(), command);
         connectors.add(connector);

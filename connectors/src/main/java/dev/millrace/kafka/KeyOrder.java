@@ -7,7 +7,8 @@ interface KeyOrder {
     /** Call it before any message passes that the feeds have fetched since. */
     void onFetched();
 
-    /** Another feed that must go on before this one's first message passes, or else this one. */
+    /** Another feed that must go on before this one's first message passes, or else this one. Null if it must look further first. */
+    @Nullable
     PartitionFeed withEarlierMessage(PartitionFeed feed);
 
     default void onEnds(Ends ends) {}
@@ -25,10 +26,5 @@ interface KeyOrder {
     /** The first that has yet to be seen to its end. */
     default @Nullable PartitionFeed awaited() {
         return null;
-    }
-
-    /** Whether it takes more memory than it may. */
-    default boolean isFull() {
-        return false;
     }
 }

@@ -9,7 +9,17 @@ final class KeyTrack {
     private static final long BYTES_A_MESSAGE = 32;
 
     /** Of each message whose time is less than all the later ones'. */
-    private record Detail(LongArrayFIFOQueue offsets, LongArrayFIFOQueue times) {}
+    private record Detail(LongArrayFIFOQueue offsets, LongArrayFIFOQueue times) {
+        /** From that offset on it takes only one, which has the least time of all the rest. */
+        boolean append(long offset, long time, long keptUpTo) {
+            boolean isTaken = offsets.isEmpty() || offsets.lastLong() < keptUpTo;
+            if (isTaken) {
+                offsets.enqueue(offset);
+                times.enqueue(time);
+            }
+            return isTaken;
+        }
+    }
 
     final PartitionFeed feed;
 
@@ -28,24 +38,47 @@ final class KeyTrack {
     }
 
     /** One that it has had already changes nothing. */
-    void add(long offset, long time) {
+    void add(long offset, long time, long keptUpTo) {
         if (offset <= lastOffset) {
             return;
         } else if (isPassed()) {
             firstOffset = offset;
             firstTime = time;
         }
-        lastOffset = offset;
-        lastTime = time;
-        if (detail != null) {
+        if (detail != null && !hasRunOutOfDetail()) {
             dropPassed(detail);
             while (!detail.times.isEmpty() && detail.times.lastLong() >= time) {
                 detail.offsets.dequeueLastLong();
                 detail.times.dequeueLastLong();
             }
-            detail.offsets.enqueue(offset);
-            detail.times.enqueue(time);
+            detail.append(offset, time, keptUpTo);
         }
+        lastOffset = offset;
+        lastTime = time;
+    }
+
+    void cutDetail(long keptUpTo) {
+        boolean isCut = false;
+        while (!isCut && detail != null && !detail.offsets.isEmpty()) {
+            isCut = detail.append(detail.offsets.dequeueLastLong(), detail.times.dequeueLastLong(), keptUpTo);
+        }
+    }
+
+    /** Whether it has messages left, but none of those whose detail was kept. */
+    boolean hasRunOutOfDetail() {
+        return detail != null
+                && !isPassed()
+                && (detail.offsets.isEmpty() || detail.offsets.lastLong() < feed.passedUpTo());
+    }
+
+    /** One that waits to be read again in detail has no last message yet, but is needed. */
+    boolean isNeededBefore(long offset) {
+        return firstOffset < offset && (!isPassed() || lastOffset < 0);
+    }
+
+    /** Over how many offsets that have not been passed it extends. */
+    long reach(long keptUpTo) {
+        return Math.min(keptUpTo, Math.max(firstOffset, lastOffset) + 1) - feed.passedUpTo();
     }
 
     boolean isPassed() {

@@ -2,6 +2,7 @@ package dev.millrace.kafka;
 
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenCustomHashMap;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -13,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Knows where each key's messages lie in a whole backlog. Other keys' times cannot show where one key's earlier message is, so nothing
  * passes until the backlog has been looked through.
+ *
+ * <p>If that takes too much memory, it keeps only what each partition's next messages need. It looks again when those have passed.
  */
 final class KeysAhead implements KeyOrder {
     /** Reads beyond what the feeds have fetched. */
@@ -35,6 +38,7 @@ final class KeysAhead implements KeyOrder {
     private final List<PartitionFeed> feeds;
     private final Scout scout;
     private final long mostBytes;
+    private final Runnable onTooMany;
     private final Map<byte[], KeyTrack> tracks = new Object2ObjectOpenCustomHashMap<>(ByteArrays.HASH_STRATEGY);
 
     /** Those of keys that have come back to a partition. They are read again together, once the ends are reached. */
@@ -43,6 +47,9 @@ final class KeysAhead implements KeyOrder {
     /** By partition, the first offset that has not been seen. */
     private final long[] seenUpTo;
 
+    /** By partition, the first offset whose needs may have been forgotten. Null while it keeps everything. */
+    private long @Nullable [] keptUpTo;
+
     /** A busy topic is never seen to its present ends, but it is to earlier ones. */
     private @Nullable Ends toReach;
 
@@ -50,7 +57,8 @@ final class KeysAhead implements KeyOrder {
     private int prunesAt = LEAST_TO_PRUNE;
     private long bytes;
 
-    KeysAhead(List<PartitionFeed> feeds, Scout scout, long mostBytes) {
+    KeysAhead(List<PartitionFeed> feeds, Scout scout, long mostBytes, Runnable onTooMany) {
+        this.onTooMany = onTooMany;
         this.mostBytes = mostBytes;
         this.scout = scout;
         this.feeds = feeds;
@@ -85,6 +93,12 @@ final class KeysAhead implements KeyOrder {
         if (!unseen.isEmpty()) {
             scout.readFrom(unseen).forEach(this::see);
         }
+        if (tracks.size() >= prunesAt || bytes > mostBytes) {
+            prune();
+        }
+        if (bytes > mostBytes) {
+            narrow();
+        }
         return !unseen.isEmpty();
     }
 
@@ -113,8 +127,12 @@ final class KeysAhead implements KeyOrder {
     }
 
     @Override
-    public PartitionFeed withEarlierMessage(PartitionFeed feed) {
+    public @Nullable PartitionFeed withEarlierMessage(PartitionFeed feed) {
         KeyTrack all = feed.head().hasKey() ? tracks.get(feed.head().storedKey().array()) : null;
+        if (keptUpTo != null && (all == null ? needsTrack(feed.head()) : hasAnyRunOut(all))) {
+            startAgain();
+            return null;
+        }
         KeyTrack own = trackIn(feed, all);
         for (KeyTrack rival = all; rival != null && own != null && !own.isPassed(); rival = rival.other) {
             if (!rival.isPassed() && rival.isBefore(own)) {
@@ -124,9 +142,22 @@ final class KeysAhead implements KeyOrder {
         return feed;
     }
 
-    @Override
-    public boolean isFull() {
-        return bytes > mostBytes;
+    long bytes() {
+        return bytes;
+    }
+
+    private boolean needsTrack(Message message) {
+        return message.hasKey() && scout.timesOf(List.of(message))[0] != MessageStamps.NONE;
+    }
+
+    private void startAgain() {
+        tracks.clear();
+        lackingDetail.clear();
+        Arrays.fill(seenUpTo, 0);
+        keptUpTo = null;
+        bytes = 0;
+        knownAsOfNanos = Long.MIN_VALUE;
+        onFetched();
     }
 
     private void see(Sight sight) {
@@ -141,14 +172,14 @@ final class KeysAhead implements KeyOrder {
             }
         }
         seenUpTo[sight.partition] = Math.max(seenUpTo(feed), sight.upTo);
-        if (tracks.size() >= prunesAt || isFull()) {
-            prune();
-        }
     }
 
     private void add(PartitionFeed feed, Message message, long time) {
         byte[] key = message.storedKey().array();
         KeyTrack all = tracks.get(key);
+        if (all == null && keptUpTo != null) {
+            return; // Its other messages may have been forgotten.
+        }
         KeyTrack own = trackIn(feed, all);
         if (own == null) {
             bytes += all == null ? BYTES_PER_KEY + key.length : 0;
@@ -157,7 +188,7 @@ final class KeysAhead implements KeyOrder {
         } else {
             bytes -= own.bytes();
         }
-        own.add(message.offset(), time);
+        own.add(message.offset(), time, keptUpTo(feed));
         bytes += own.bytes();
         for (KeyTrack rival = all; rival != null; rival = rival.other) {
             if (!rival.equals(own)) {
@@ -184,11 +215,41 @@ final class KeysAhead implements KeyOrder {
         onFetched();
     }
 
+    /** It always keeps what each partition's first message needs, so each look lets some pass. */
+    private void narrow() {
+        onTooMany.run();
+        long reach = tracks.values().stream().mapToLong(this::reachOf).max().orElse(0);
+        while (bytes > mostBytes && reach > 1) {
+            long shorter = reach * 3 / 4;
+            keptUpTo = feeds.stream()
+                    .mapToLong(feed -> Math.min(keptUpTo(feed), feed.passedUpTo() + shorter))
+                    .toArray();
+            prune();
+            reach = shorter;
+        }
+    }
+
     private void prune() {
-        tracks.values().removeIf(KeysAhead::areAllPassed);
+        tracks.values().removeIf(all -> {
+            boolean goes = !isAnyNeeded(all);
+            for (KeyTrack track = all; goes && track != null; track = track.other) {
+                lackingDetail.remove(track);
+            }
+            return goes;
+        });
         prunesAt = Math.max(LEAST_TO_PRUNE, 2 * tracks.size());
         bytes = 0;
-        tracks.forEach((key, all) -> bytes += BYTES_PER_KEY + key.length + bytesOf(all));
+        tracks.forEach((key, all) -> {
+            bytes += BYTES_PER_KEY + key.length;
+            for (KeyTrack track = all; track != null; track = track.other) {
+                track.cutDetail(keptUpTo(track.feed));
+                bytes += track.bytes();
+            }
+        });
+    }
+
+    private long keptUpTo(PartitionFeed feed) {
+        return keptUpTo == null ? Long.MAX_VALUE : keptUpTo[feed.partition.partition()];
     }
 
     private boolean haveBeenSeen(Ends ends) {
@@ -207,11 +268,15 @@ final class KeysAhead implements KeyOrder {
         return track;
     }
 
-    private static boolean areAllPassed(@Nullable KeyTrack all) {
-        return all == null || (all.isPassed() && areAllPassed(all.other));
+    private boolean isAnyNeeded(@Nullable KeyTrack all) {
+        return all != null && (all.isNeededBefore(keptUpTo(all.feed)) || isAnyNeeded(all.other));
     }
 
-    private static long bytesOf(@Nullable KeyTrack all) {
-        return all == null ? 0 : all.bytes() + bytesOf(all.other);
+    private long reachOf(@Nullable KeyTrack all) {
+        return all == null ? 0 : Math.max(all.reach(keptUpTo(all.feed)), reachOf(all.other));
+    }
+
+    private static boolean hasAnyRunOut(@Nullable KeyTrack all) {
+        return all != null && (all.hasRunOutOfDetail() || hasAnyRunOut(all.other));
     }
 }

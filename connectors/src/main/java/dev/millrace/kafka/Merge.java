@@ -84,8 +84,8 @@ final class Merge {
                 continue;
             }
             PartitionFeed due = firstFor(first);
-            if (!due.isWaiting() || due.fetchedAtNanos() > knownAsOf) {
-                hindmost = due;
+            if (due == null || !due.isWaiting() || due.fetchedAtNanos() > knownAsOf) {
+                hindmost = due == null ? first : due;
                 break;
             } else if (!passOne(due, first, queue, taker)) {
                 break;
@@ -103,13 +103,16 @@ final class Merge {
         return awaited == null ? null : awaited.partition;
     }
 
-    /** The feed that must go on before this one's first message may pass, or else this one. Times that contradict each other hold nothing up. */
-    private PartitionFeed firstFor(PartitionFeed feed) {
+    /**
+     * The feed that must go on before this one's first message may pass, or else this one. Null if that is not known yet. Times that
+     * contradict each other hold nothing up.
+     */
+    private @Nullable PartitionFeed firstFor(PartitionFeed feed) {
         PartitionFeed due = feed;
         for (int step = 0; step < feeds.size(); step++) {
             PartitionFeed earlier = due.isWaiting() ? keys.withEarlierMessage(due) : due;
-            if (earlier.equals(due)) {
-                return due;
+            if (earlier == null || earlier.equals(due)) {
+                return earlier;
             }
             due = earlier;
         }

@@ -72,6 +72,7 @@ final class TopicReader {
     private long recheckedAtNanos = System.nanoTime();
     private long unhinderedAtNanos = System.nanoTime();
     private boolean hasBegun;
+    private boolean hasAskedForHeap;
 
     TopicReader(
             TopicImport job,
@@ -168,7 +169,8 @@ final class TopicReader {
                         feeds,
                         new BacklogScout(
                                 job, scout, () -> Objects.requireNonNull(described), Duration.ofMillis(POLL_MS)),
-                        Runtime.getRuntime().maxMemory() / 3)
+                        Runtime.getRuntime().maxMemory() / 3,
+                        this::onTooManyKeys)
                 : new MovedKeys(feeds);
         merge = new Merge(feeds, progress == null ? Merge.Horizon.UNLIMITED : progress, keys);
     }
@@ -332,23 +334,19 @@ final class TopicReader {
             });
         }
         isScouting = keys.lookOn();
-        if (keys.isFull()) {
-            onTooManyKeys(schema);
-        }
-        if (!schema.isTable() && (keys.isFull() || keyMoves.haveJustBeenRead())) {
+        if (!schema.isTable() && keyMoves.haveJustBeenRead()) {
             keyMoves.noteAsRead();
             mergeAfresh();
         }
         return writer.write(merge, feeds, schema, progress);
     }
 
-    private void onTooManyKeys(Schema schema) {
-        String fault =
-                "The backlog has too many keys to keep in order on this heap. Give it more, as with MILLRACE_OPTS=-Xmx4g";
-        if (schema.isTable()) {
-            throw new ConnectorFailure(fault);
+    private void onTooManyKeys() {
+        if (!hasAskedForHeap) {
+            hasAskedForHeap = true;
+            log.accept("The backlog's keys do not fit this heap, so it is looked through several times."
+                    + " More heap makes that faster, as with MILLRACE_OPTS=-Xmx4g");
         }
-        onLoss(fault, "here, though a key that has changed partition may have its rows out of order");
     }
 
     private void onHole(PartitionFeed feed, long offset) {

@@ -2,8 +2,6 @@ package dev.millrace.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.millrace.connector.Fields;
 import dev.millrace.records.Column;
@@ -11,7 +9,6 @@ import dev.millrace.records.ColumnType;
 import dev.millrace.records.Name;
 import dev.millrace.records.Schema;
 import dev.millrace.records.Watermark;
-import dev.millrace.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -37,6 +34,9 @@ class MovedKeysTest {
             new Schema(List.of(new Column(Name.unquoted("ts"), ColumnType.TIMESTAMP)), false);
     private static final long START_MS = 1_577_836_800_000L;
     private static final long NOW = START_MS + 500;
+
+    private long mostBytes = 20_000;
+    private long peakBytes;
 
     @ParameterizedTest
     @CsvSource({
@@ -80,35 +80,63 @@ class MovedKeysTest {
                 logs[homes[time / 18][key]] += " " + (char) ('a' + key) + (clocks[key] + time);
             }
 
-            Map<Character, List<Long>> times = merged(STREAM, true, 1 + random.nextInt(9), logs).stream()
-                    .collect(Collectors.groupingBy(
-                            MovedKeysTest::keyOf, Collectors.mapping(Message::timestamp, Collectors.toList())));
+            assertEachKeyIsInOrder(seed, merged(STREAM, true, 1 + random.nextInt(9), logs));
+        }
+    }
 
-            assertThat(times.values())
-                    .as("seed %d", seed)
-                    .allSatisfy(own -> assertThat(own).isSorted());
+    /** Few keys or many, which move seldom or with every message, on down to no memory at all. */
+    @Test
+    void soDoTheyIfTheBacklogDoesNotFitInMemory() {
+        for (int seed = 0; seed < 2000; seed++) {
+            Random random = new Random(seed);
+            int keys = 1 + random.nextInt(26);
+            int[] clocks = random.ints(keys, 0, 1 + random.nextInt(900)).toArray();
+            int[] homes = random.ints(keys, 0, 4).toArray();
+            int stay = 1 + random.nextInt(6);
+            String[] logs = {"W1", "X1", "Y1", "Z1"};
+            for (int time = 0; time < 120; time++) {
+                int key = random.nextInt(keys);
+                homes[key] = random.nextInt(stay) == 0 ? random.nextInt(4) : homes[key];
+                logs[homes[key]] += " " + (char) ('a' + key) + (clocks[key] + time);
+            }
+            mostBytes = random.nextInt(1 << random.nextInt(16));
+
+            assertEachKeyIsInOrder(seed, merged(STREAM, true, 1 + random.nextInt(9), logs));
         }
     }
 
     @Test
-    void aBacklogMayHaveTooManyKeys() {
-        String keys =
-                IntStream.range(0x100, 0x200).mapToObj(key -> (char) key + "1").collect(Collectors.joining(" "));
+    void aKeyThatIsSpreadOverThePartitionsMayHaveAnyNumberOfMessages() {
+        String[] logs = new String[2];
+        Arrays.setAll(
+                logs,
+                partition -> IntStream.range(0, 1000)
+                        .mapToObj(n -> "k" + (2 * n + partition))
+                        .collect(Collectors.joining(" ", "x" + 9000 * partition + " ", "")));
 
-        assertThatThrownBy(() -> merged(STREAM, true, 3, keys, "k1")).hasMessageContaining("whether it is full");
+        assertEachKeyIsInOrder(0, merged(STREAM, true, 50, logs));
+        assertThat(peakBytes).isLessThanOrEqualTo(mostBytes);
     }
 
-    @KnownBug(value = "G57", shows = "whether it is full")
     @Test
     void aStreamsBacklogIsReadHoweverManyKeysItHasIfNoneHasMoved() {
         String keys =
                 IntStream.range(0x100, 0x200).mapToObj(key -> (char) key + "1").collect(Collectors.joining(" "));
 
-        assertThatCode(() -> assertThat(merged(STREAM, true, 3, keys, "k1")).hasSize(257))
-                .doesNotThrowAnyException();
+        assertThat(merged(STREAM, true, 3, keys, "k1")).hasSize(257);
+        assertThat(peakBytes).isLessThanOrEqualTo(mostBytes);
     }
 
-    private static void assertOrderIsKept(Schema stream, boolean looksAhead, int mostInAFetch, String... texts) {
+    private static void assertEachKeyIsInOrder(int seed, List<Message> merged) {
+        Map<Character, List<Long>> times = merged.stream()
+                .collect(Collectors.groupingBy(
+                        MovedKeysTest::keyOf, Collectors.mapping(Message::timestamp, Collectors.toList())));
+        assertThat(times.values())
+                .as("seed %d", seed)
+                .allSatisfy(own -> assertThat(own).isSorted());
+    }
+
+    private void assertOrderIsKept(Schema stream, boolean looksAhead, int mostInAFetch, String... texts) {
         assertThat(merged(stream, looksAhead, mostInAFetch, texts))
                 .filteredOn(message -> keyOf(message) == 'k')
                 .extracting(Message::partition)
@@ -116,7 +144,7 @@ class MovedKeysTest {
                 .containsExactly(0, 1);
     }
 
-    private static List<Message> merged(Schema stream, boolean looksAhead, int mostInAFetch, String... texts) {
+    private List<Message> merged(Schema stream, boolean looksAhead, int mostInAFetch, String... texts) {
         List<PartitionFeed> feeds = IntStream.range(0, texts.length)
                 .mapToObj(partition -> new PartitionFeed(new TopicPartition("t", partition), Fields.BY_NAME, 0))
                 .toList();
@@ -151,11 +179,13 @@ class MovedKeysTest {
                 return MessageStamps.asWritten(messages, stream, Fields.BY_NAME);
             }
         };
-        KeyOrder keys = looksAhead ? new KeysAhead(feeds, scout, 20_000) : new MovedKeys(feeds);
+        KeysAhead ahead = new KeysAhead(feeds, scout, mostBytes, () -> {});
+        KeyOrder keys = looksAhead ? ahead : new MovedKeys(feeds);
         Merge merge = new Merge(feeds, Merge.Horizon.UNLIMITED, keys);
         List<Message> passed = new ArrayList<>();
+        int count = logs.values().stream().mapToInt(List::size).sum();
 
-        for (long turn = 1; turn < 400; turn++) {
+        for (long turn = 1; turn < 100_000 && passed.size() < count; turn++) {
             for (PartitionFeed feed : feeds) {
                 var polled = fetch.apply(feed.partition, feed.fetchedUpTo());
                 if (feed.wantsMore() && !polled.messages().isEmpty()) {
@@ -164,10 +194,10 @@ class MovedKeysTest {
             }
             merge.onEnds(new Ends(ends, turn));
             keys.lookOn();
-            assertThat(keys.isFull()).as("whether it is full").isFalse();
+            peakBytes = Math.max(peakBytes, ahead.bytes());
             merge.drain(feed -> passed.add(feed.head()));
         }
-        assertThat(passed).hasSize(logs.values().stream().mapToInt(List::size).sum());
+        assertThat(passed).hasSize(count);
         return passed;
     }
 
