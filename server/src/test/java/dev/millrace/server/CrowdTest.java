@@ -66,7 +66,7 @@ class CrowdTest {
     @KnownBug(value = "D1", shows = "the p99 of acknowledgments", race = true)
     @Test
     void whatIsAcceptedIsAcknowledgedWithinTheBound() throws Exception {
-        assertThat(percentile(99, sendAsACrowd(0), Wait::ms))
+        assertThat(percentile(99, sendAsACrowd(1), Wait::ms))
                 .as("the p99 of acknowledgments")
                 .isLessThan(300);
     }
