@@ -11,3 +11,5 @@ Pauses and large fleets, which [W63's fix](bugs/w63-idle-nodes-stall-marked-late
 The storm was run again in the same way for 5ff8f62c, and [the manual](../docs/performance.md#beside-040) has each run. It was about 10 ms slower and took 7% more CPU. Two of its three calms missed 300 ms, and none of 0.4.0's. That has not been traced.
 
 To trace it, 6bc219cd, which has the same code, ran five more times beside 0.4.0, with the same calm and a storm of 5 s. All ten runs passed. The calm's worst 5 s were 171, 155, 204, 187 and 199 ms, against 180, 206, 171, 162 and 195 on 0.4.0. No stage of the delay stood out, and the nodes used as much CPU in the calm. So the misses did not repeat, and their cause is still unknown.
+
+Commit fc9bb36c ran the storm alternately with 0.4.0, three times each. No result was wrong or missing, but each passed only once. The host took much of the VM's time in the first three runs, whose worst 5 s were 14,207 and 1,519 ms on 0.4.0, and 13,503 ms on fc9bb36c. The last run of fc9bb36c had a quiet host, and missed in the calm with 311 ms. These runs do not show what the fixes cost.
