@@ -26,6 +26,6 @@ The probe first cost each hop half a second, which `RaftConsensusTest` caught. S
 
 **What no node can tell.** A request with no `Sent-At` that is held together with the opening of its connection, as by a proxy, has the same bytes and timing as a new one. The manual tells programs behind a proxy to send the header.
 
-**Still open.** The word can also be held between a node and the leader, which is [H56](h56-consent-held-between-nodes.md).
+The word could also be held between a node and the leader, which is [H56](h56-consent-held-between-nodes.md).
 
 **Cost.** The commands can take 8 s longer after a pause, or after a step forward of the clock. A plain `POST` on a connection that has been idle has to be sent twice.

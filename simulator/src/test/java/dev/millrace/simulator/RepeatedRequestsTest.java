@@ -1,5 +1,8 @@
 package dev.millrace.simulator;
 
+import dev.millrace.cluster.view.ClusterView;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,7 +16,6 @@ import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.fleet.Host;
-import dev.millrace.testkit.KnownBug;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -129,7 +131,6 @@ class RepeatedRequestsTest {
                 .isTrue();
     }
 
-    @KnownBug(value = "H56", shows = "when the log took the consent")
     @Test
     void consentThatWasHeldOnItsWayToTheLeaderIsNotTaken() {
         String leader = scene.await(scene.node(0).status()).leader();
@@ -144,6 +145,50 @@ class RepeatedRequestsTest {
         assertThat(((Node) scene.node(2)).view().losses().acceptedAt())
                 .as("when the log took the consent")
                 .isLessThan(gaveUpAt);
+    }
+
+    /** The links begin to hold at each moment of the request's way, until it gets through before they do. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void noWordTakesEffectAfterItsOperatorWasToldThatItFailed(boolean isDeclaration) {
+        int refusals = 0;
+        while (isHeldAndHasNoEffect(isDeclaration, refusals)) {
+            refusals++;
+        }
+        assertThat(refusals).isGreaterThan(1);
+    }
+
+    private static boolean isHeldAndHasNoEffect(boolean isDeclaration, long heldAfterMs) {
+        Scene five = new Scene(5, "SELECT id FROM s");
+        String leader = five.await(five.node(0).status()).leader();
+        int[] others = IntStream.range(0, 5)
+                .filter(node -> !five.machine(node).address().equals(leader))
+                .toArray();
+        Host gone = five.fleet.hosts().get(others[0]);
+        String origin = five.machine(others[1]).address();
+        ClusterView view = ((Node) five.node(others[2])).view();
+        BooleanSupplier isTaken =
+                () -> view.lossAcceptedThrough() > 0 || view.isDeclaredLost(view.member(gone.address()));
+        gone.hold();
+        gone.machine().kill();
+        five.world.runFor(2000);
+
+        CompletableFuture<Void> reply = isDeclaration
+                ? five.node(others[1]).setStanding(gone.address(), Member.Standing.LOST)
+                : five.node(others[1]).acceptLoss();
+        long probeMs = isDeclaration ? 300 : 0;
+        five.world.runFor(probeMs + heldAfterMs);
+        five.world.network().setSlowLinks((from, to) -> from.equals(origin), 20_000);
+        if (five.await(reply.handle((value, refusal) -> refusal == null || isTaken.getAsBoolean()))) {
+            return false;
+        }
+        five.world.network().setSlowLinks((from, to) -> false, 0);
+        five.world.runFor(30_000);
+
+        assertThat(isTaken.getAsBoolean())
+                .as("the log took a word that was held after %d ms", heldAfterMs)
+                .isFalse();
+        return true;
     }
 
     private boolean isRefused(CompletableFuture<?> reply) {

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.status;
 
+import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.consensus.Consensus;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Loop;
@@ -37,6 +38,7 @@ public final class StandingChanges {
             "this node has just been paused, and cannot tell whether the command was meant for an earlier loss."
                     + " Nothing was done; ask another node, or this one again in 10 s");
 
+    private final Clock clock;
     private final Loop loop;
     private final Messenger messenger;
     private final Ticks ticks;
@@ -45,6 +47,7 @@ public final class StandingChanges {
     private final Pauses pauses;
 
     public StandingChanges(Environment environment, Messenger messenger, Ticks ticks, Consensus consensus) {
+        clock = environment.clock();
         loop = environment.loop();
         owed = new OwedEntries(environment, ticks);
         this.messenger = messenger;
@@ -158,7 +161,7 @@ public final class StandingChanges {
         if (!entry.caller().isNamed()) {
             // A cluster without tokens has no audit record.
             tellRaft.run();
-            ticks.submit(word, then);
+            submitConsent(word, then);
             return;
         }
         Runnable give = () -> {
@@ -167,8 +170,9 @@ public final class StandingChanges {
                 return;
             }
             tellRaft.run();
-            ticks.submit(word, outcome -> {
+            submitConsent(word, outcome -> {
                 if (outcome instanceof Outcome.Unknown
+                        || outcome.equals(Submission.Consent.LAPSED)
                         || (outcome instanceof Outcome.Refused no && no.code() == ErrorCode.UNAUTHENTICATED)) {
                     owed.send(entry);
                     then.accept(outcome);
@@ -181,6 +185,29 @@ public final class StandingChanges {
                 ErrorCode.UNAVAILABLE,
                 "this node's disk did not save the audit entry in time, so nothing was done; ask another node");
         owed.owe(entry, give, () -> then.accept(unsaved));
+    }
+
+    /**
+     * A link may hold the word for any length of time, so it gets a deadline by the log's own clock. Only a fresh tick tells that clock
+     * and the edition, since this node may have had no leader for long, or have an empty folder.
+     */
+    private void submitConsent(Submission word, Consumer<Outcome> then) {
+        submitBy(clock.steadyMs() + Ticks.SUBMIT_WITHIN_MS, word, then);
+    }
+
+    private void submitBy(long lapsesAtMs, Submission word, Consumer<Outcome> then) {
+        ticks.submit(new Submission.Barrier(), outcome -> {
+            long leftMs = lapsesAtMs - clock.steadyMs();
+            if (leftMs <= 0 || pauses.hasOneEndedWithin(BACKLOG_READ_WITHIN_MS)) {
+                then.accept(new Outcome.Unknown());
+            } else if (outcome instanceof Outcome.Unknown) {
+                submitBy(lapsesAtMs, word, then);
+            } else if (ticks.view().follows(Edition.EIGHTH)) {
+                ticks.submit(new Submission.Consent(word, ticks.view().time() + leftMs), then);
+            } else {
+                ticks.submit(word, then);
+            }
+        });
     }
 
     private void answer(Outcome outcome, CompletableFuture<Void> reply, Runnable onDone) {

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.view;
 
+import dev.millrace.records.ErrorCode;
 import dev.millrace.engine.time.StampSummary;
 import dev.millrace.records.Name;
 import dev.millrace.records.ProducerNumber;
@@ -41,7 +42,8 @@ public sealed interface Submission
                 Submission.CutTableHistory,
                 Submission.MoveNotedSink,
                 Submission.Numbered,
-                Submission.LowerFloor {
+                Submission.LowerFloor,
+                Submission.Consent {
     /** Changes nothing. Its receipt is a tick that was committed after it was made. */
     record Barrier() implements Submission {}
 
@@ -237,5 +239,16 @@ public sealed interface Submission
      */
     record Numbered(ProducerNumber number, long digest, Submission request) implements Submission {
         public static final Outcome REPEATED = new Outcome.Defined(List.of());
+    }
+
+    /**
+     * An operator's word on what is lost now. From the eighth edition.
+     *
+     * @param deadline a tick with a later time must refuse it, since more may have been lost while it was on its way
+     */
+    record Consent(Submission word, long deadline) implements Submission {
+        public static final Outcome LAPSED = new Outcome.Refused(
+                ErrorCode.UNAVAILABLE,
+                "the command took too long to reach the leader; send it again if you still mean it");
     }
 }
