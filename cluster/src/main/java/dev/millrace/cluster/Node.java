@@ -271,8 +271,8 @@ public final class Node implements Backend {
     }
 
     @Override
-    public CompletableFuture<Void> init() {
-        return onLoop(parts.consensus::init);
+    public CompletableFuture<Void> init(@Nullable ProducerNumber number) {
+        return onLoop(reply -> parts.consensus.init(number, reply));
     }
 
     @Override

@@ -1,5 +1,7 @@
 package dev.millrace.simulator;
 
+import org.jspecify.annotations.Nullable;
+import dev.millrace.records.ProducerNumber;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -106,6 +108,26 @@ class SecondFoundingTest {
 
         assertThat(statusOf(again).ready()).isTrue();
         assertThat(statusOf(nodes.get(2)).nodes()).hasSize(3);
+    }
+
+    @Test
+    void anInitWhoseAnswerCameTooLateSucceedsWhenItIsRepeatedAtAnyNode() {
+        NodeOptions options = awaitingInit(joining("n0:1", "n1:1", "n2:1", "n3:1"));
+        List<AtomicReference<Node>> nodes = options.join().stream()
+                .map(address -> start(world.machine(address), options))
+                .toList();
+        ProducerNumber number = new ProducerNumber("operator", 0);
+        world.runFor(2_000);
+        founder.pause();
+        assertThatThrownBy(() -> init(nodes.get(1), number)).hasMessageContaining("does not answer");
+        founder.resume();
+        world.runFor(3_000);
+
+        for (AtomicReference<Node> node : nodes) {
+            init(node, number);
+            assertThatThrownBy(() -> init(node, new ProducerNumber("another", 0)))
+                    .hasMessageContaining("already belongs");
+        }
     }
 
     @Test
@@ -314,7 +336,11 @@ class SecondFoundingTest {
     }
 
     private void init(AtomicReference<Node> node) {
-        CompletableFuture<Void> reply = node.get().init();
+        init(node, null);
+    }
+
+    private void init(AtomicReference<Node> node, @Nullable ProducerNumber number) {
+        CompletableFuture<Void> reply = node.get().init(number);
         assertThat(world.runUntil(reply::isDone, 3_000)).isTrue();
         reply.join();
     }

@@ -219,8 +219,8 @@ final class CheckedSession implements Session {
     }
 
     @Override
-    public CompletableFuture<Void> init() {
-        return recover(node::init);
+    public CompletableFuture<Void> init(@Nullable ProducerNumber number) {
+        return recover(() -> node.init(own(number)));
     }
 
     @Override

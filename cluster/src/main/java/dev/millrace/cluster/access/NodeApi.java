@@ -103,7 +103,11 @@ public interface NodeApi {
     }
 
     /** Founds a new cluster of this node and the others in its join list. It is refused if there is one. */
-    CompletableFuture<Void> init();
+    CompletableFuture<Void> init(@Nullable ProducerNumber number);
+
+    default CompletableFuture<Void> init() {
+        return init(null);
+    }
 
     /** One step of a backup: an encoded {@link dev.millrace.cluster.backup.BackupRequest}, and its reply. */
     CompletableFuture<Bytes> backup(Bytes request);

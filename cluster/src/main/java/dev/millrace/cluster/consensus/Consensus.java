@@ -1,5 +1,6 @@
 package dev.millrace.cluster.consensus;
 
+import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.wire.Bytes;
 import java.util.List;
 import java.util.OptionalLong;
@@ -55,8 +56,8 @@ public interface Consensus {
     /** An operator's word to elect a leader, though so many voters have lost their logs that commits may be gone. */
     void acceptLoss();
 
-    /** An operator's word to found a new cluster. The reply fails if this node knows of one, or the founders are not ready. */
-    void init(CompletableFuture<Void> reply);
+    /** An operator's word to found a new cluster. The reply fails if this node knows of one that this number did not found, or the founders are not ready. */
+    void init(@Nullable ProducerNumber number, CompletableFuture<Void> reply);
 
     /** The random id that the cluster got when it was founded, once this node has learned it. */
     OptionalLong clusterId();

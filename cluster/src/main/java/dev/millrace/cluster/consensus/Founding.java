@@ -1,5 +1,7 @@
 package dev.millrace.cluster.consensus;
 
+import dev.millrace.records.wire.Appended;
+import dev.millrace.records.ProducerNumber;
 import static java.util.function.Predicate.not;
 
 import dev.millrace.cluster.runtime.Urgent;
@@ -26,9 +28,10 @@ final class Founding {
     private static final String ADVICE = "To found a new one, run 'millrace init --url URL' once, with any node's URL."
             + " If there was one, mount or restore the data folders, or start its other nodes";
 
-    record Order() implements Urgent {}
+    /** Release 0.4.0 sends no number, and passes over one. */
+    record Order(@Appended @Nullable ProducerNumber number) implements Urgent {}
 
-    /** With no obstacle, the sender founds the cluster. */
+    /** With no obstacle, the sender founds the cluster, or has done so under that number. */
     record Answer(@Nullable String obstacle) implements Urgent {}
 
     private final String self;

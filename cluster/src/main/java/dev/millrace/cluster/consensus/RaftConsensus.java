@@ -1,5 +1,6 @@
 package dev.millrace.cluster.consensus;
 
+import dev.millrace.records.ProducerNumber;
 import dev.millrace.cluster.runtime.Disk;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Messenger;
@@ -36,6 +37,7 @@ public final class RaftConsensus implements Consensus {
     private static final long FOUNDER_GAP_MS = 50;
     private static final long JOINER_GAP_MS = 500;
     private static final long ORDER_ANSWERED_WITHIN_MS = 1000;
+    private static final long REPEAT_ANSWERED_WITHIN_MS = 4000;
 
     private final Environment environment;
     private final JoinList joinList;
@@ -50,6 +52,7 @@ public final class RaftConsensus implements Consensus {
     private final Voter.Host host;
     private @Nullable RaftIdentity identity;
     private @Nullable Voter voter;
+    private @Nullable ProducerNumber foundedUnder;
     private boolean changingSeat;
 
     /** The first few of {@code join} found the cluster if it is new, at once or on {@link #init}. With an empty list, this node runs alone. */
@@ -97,7 +100,7 @@ public final class RaftConsensus implements Consensus {
                 && !Reservation.isDamagedOn(environment.disk());
         founding = new Founding(environment.address(), peers, join, joinContacts, blank, awaitsInit);
         founding.reserve(Reservation.on(environment.disk()));
-        messenger.answer(Founding.Order.class, Founding.Answer.class, (from, order, reply) -> onOrder(reply));
+        messenger.answer(Founding.Order.class, Founding.Answer.class, (from, order, reply) -> onOrder(order, reply));
         if (stored instanceof SealedFile.Content.Intact intact) {
             RaftIdentity found = RaftIdentity.CODEC.decode(intact.bytes());
             clusterStamp.checkAddress(found, join);
@@ -212,9 +215,9 @@ public final class RaftConsensus implements Consensus {
     }
 
     @Override
-    public void init(CompletableFuture<Void> reply) {
+    public void init(@Nullable ProducerNumber number, CompletableFuture<Void> reply) {
         if (knowsOfACluster()) {
-            reply.completeExceptionally(clusterExists());
+            refuseUnlessRepeated(number, reply);
             return;
         }
         if (reservation() != null) {
@@ -222,15 +225,38 @@ public final class RaftConsensus implements Consensus {
                     new MillraceException(ErrorCode.BAD_REQUEST, environment.address() + " " + Founding.RESERVED));
             return;
         }
+        order(number, ORDER_ANSWERED_WITHIN_MS, reply, obstacle -> {
+            if (identity == null) {
+                reply.completeExceptionally(new MillraceException(ErrorCode.UNAVAILABLE, obstacle));
+            } else {
+                refuseUnlessRepeated(number, reply);
+            }
+        });
+    }
+
+    /**
+     * Only the first founder knows which order it carried out. To ask it founds nothing, since once this node has taken its place in a
+     * cluster, no node outside that hears the order.
+     */
+    private void refuseUnlessRepeated(@Nullable ProducerNumber number, CompletableFuture<Void> reply) {
+        if (number == null || founding.founders().isEmpty()) {
+            reply.completeExceptionally(clusterExists());
+        } else if (changingSeat) {
+            environment.loop().schedule(FOUNDER_GAP_MS, () -> refuseUnlessRepeated(number, reply));
+        } else {
+            order(number, REPEAT_ANSWERED_WITHIN_MS, reply, obstacle -> reply.completeExceptionally(clusterExists()));
+        }
+    }
+
+    private void order(
+            @Nullable ProducerNumber number, long patienceMs, CompletableFuture<Void> reply, Consumer<String> refuse) {
         String first = founding.founders().get(0);
-        Consumer<String> refuse = obstacle -> reply.completeExceptionally(
-                identity != null ? clusterExists() : new MillraceException(ErrorCode.UNAVAILABLE, obstacle));
         host.messenger()
                 .ask(
                         first,
-                        new Founding.Order(),
+                        new Founding.Order(number),
                         Founding.Answer.class,
-                        ORDER_ANSWERED_WITHIN_MS,
+                        patienceMs,
                         answer -> Optional.ofNullable(answer.obstacle())
                                 .ifPresentOrElse(refuse, () -> reply.complete(null)),
                         () -> refuse.accept(first + ", the first node in --join, does not answer"));
@@ -291,10 +317,15 @@ public final class RaftConsensus implements Consensus {
     }
 
     /** The answer goes first, since a node outside the new cluster would not hear it afterwards. */
-    private void onOrder(Consumer<Founding.Answer> reply) {
+    private void onOrder(Founding.Order order, Consumer<Founding.Answer> reply) {
+        if (foundedUnder != null && foundedUnder.equals(order.number())) {
+            reply.accept(new Founding.Answer(null));
+            return;
+        }
         String obstacle = identity != null ? environment.address() + " is in a cluster" : founding.obstacle();
         reply.accept(new Founding.Answer(obstacle));
         if (obstacle == null) {
+            foundedUnder = order.number();
             found();
         }
     }

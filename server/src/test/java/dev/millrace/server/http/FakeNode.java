@@ -259,7 +259,7 @@ final class FakeNode implements Session, Gate {
     }
 
     @Override
-    public CompletableFuture<Void> init() {
+    public CompletableFuture<Void> init(@Nullable ProducerNumber number) {
         calls.add("init");
         return completedFuture(null);
     }
