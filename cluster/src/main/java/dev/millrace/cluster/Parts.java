@@ -151,7 +151,7 @@ final class Parts {
                 log.history(),
                 new DefinitionTexts(messenger, ticks, sequencer),
                 alarms::readForCluster);
-        administration = new Administration(environment.loop(), messenger, ticks, log.history(), sequencer);
+        administration = new Administration(environment, messenger, ticks, log.history(), sequencer);
         delays = new DelayMeter(environment.clock());
         eventLog = new EventLog(ticks);
         // They hear each tick in this order.

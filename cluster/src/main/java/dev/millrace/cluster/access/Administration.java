@@ -1,5 +1,6 @@
 package dev.millrace.cluster.access;
 
+import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.log.TickHistory;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.Messenger;
@@ -29,12 +30,12 @@ public final class Administration {
     private final TickHistory history;
     private final Upgrades upgrades;
 
-    public Administration(Loop loop, Messenger messenger, TickLink ticks, TickHistory history, Sequencer sequencer) {
+    public Administration(Environment environment, Messenger messenger, TickLink ticks, TickHistory history, Sequencer sequencer) {
         this.history = history;
-        this.loop = loop;
+        loop = environment.loop();
         this.messenger = messenger;
         this.ticks = ticks;
-        upgrades = new Upgrades(messenger, ticks);
+        upgrades = new Upgrades(messenger, ticks, environment.newBackgroundQueue());
         messenger.answer(AuditRequest.class, AuditLog.Page.class, (from, request, reply) -> {
             if (messenger.address().equals(sequencer.leader())) {
                 reply.accept(sequencer.audit().page(request.from()));

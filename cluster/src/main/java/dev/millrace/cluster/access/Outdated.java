@@ -1,5 +1,11 @@
 package dev.millrace.cluster.access;
 
+import java.util.stream.Stream;
+import java.util.function.Consumer;
+import java.util.ArrayList;
+import dev.millrace.sql.planner.RoundedTimes;
+import dev.millrace.engine.RegisteredQuery;
+import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.engine.time.Edition;
@@ -16,6 +22,9 @@ import java.util.Optional;
 public final class Outdated {
     public record Query(String name, String reason) {}
 
+    /** The named query itself, or one of its subqueries. */
+    private record Step(String name, RegisteredQuery registration) {}
+
     private final ClusterView view;
     private final Map<Long, OwnTime> ownTimes = new HashMap<>();
     private final Map<Long, Optional<String>> reasons = new HashMap<>();
@@ -24,14 +33,44 @@ public final class Outdated {
         this.view = view;
     }
 
-    static List<Query> in(ClusterView view) {
+    /** Any older query may round a time, and there may be very many, so their plans are read on the queue. */
+    static void find(ClusterView view, WorkQueue queue, Consumer<List<Query>> then) {
         Outdated search = new Outdated(view);
+        List<Query> readers = search.amongReaders();
+        List<Step> steps = new ArrayList<>();
+        view.catalog().queries().stream()
+                .filter(Outdated::isListed)
+                .forEach(query -> search.addOlderSteps(query.name().written(), query, steps));
+        queue.submit(() -> Stream.concat(readers.stream(), roundingTimes(steps)).toList(), then);
+    }
+
+    private static boolean isListed(QueryInfo query) {
+        return !query.isDropped() && !query.name().isInternal();
+    }
+
+    private static Stream<Query> roundingTimes(List<Step> steps) {
+        return steps.stream()
+                .filter(step -> RoundedTimes.matterTo(step.registration().wholePlan()))
+                .map(step -> new Query(step.name(), "it rounds a computed time to the millisecond before it uses it"))
+                .distinct();
+    }
+
+    private void addOlderSteps(String name, QueryInfo query, List<Step> steps) {
+        if (isOlder(query)) {
+            steps.add(new Step(name, query.registration()));
+        }
+        if (view.catalog().isReader(query)) {
+            inputsOf(query).stream()
+                    .filter(input -> input.name().isInternal())
+                    .forEach(input -> addOlderSteps(name, input, steps));
+        }
+    }
+
+    private List<Query> amongReaders() {
         return view.derived().all().stream()
                 .flatMap(stream -> view.catalog().queriesOn(stream.streamId()))
-                .filter(query -> !query.isDropped() && !query.name().isInternal())
-                .flatMap(query ->
-                        search
-                                .reasonFor(query)
+                .filter(Outdated::isListed)
+                .flatMap(query -> reasonFor(query)
                                 .map(reason -> new Query(query.name().written(), reason))
                                 .stream())
                 .distinct()

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.access;
 
+import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.runtime.Build;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.ticks.Ticks;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** Finds out which build each member runs. Use it on the loop. */
 public final class Upgrades {
     private static final long REPLY_WITHIN_MS = 2000;
+    private static final int MOST_SEARCHES = 8;
 
     record AskBuild() {}
 
@@ -56,8 +58,10 @@ public final class Upgrades {
 
     private final Messenger messenger;
     private final Ticks ticks;
+    private final WorkQueue searches;
 
-    Upgrades(Messenger messenger, Ticks ticks) {
+    Upgrades(Messenger messenger, Ticks ticks, WorkQueue searches) {
+        this.searches = searches;
         this.messenger = messenger;
         this.ticks = ticks;
         messenger.answer(AskBuild.class, Build.class, (from, request, reply) -> reply.accept(Build.THIS));
@@ -65,6 +69,16 @@ public final class Upgrades {
 
     void status(CompletableFuture<Status> reply) {
         ticks.answerAfterFreshTick(() -> askMembers(reply), reply::completeExceptionally);
+    }
+
+    private void addOutdated(List<NodeBuild> nodes, CompletableFuture<Status> reply) {
+        if (searches.size() >= MOST_SEARCHES) {
+            reply.completeExceptionally(
+                    new MillraceException(ErrorCode.UNAVAILABLE, "this node is busy with other such requests"));
+            return;
+        }
+        int level = ticks.view().level();
+        Outdated.find(ticks.view(), searches, outdated -> reply.complete(new Status(level, nodes, outdated)));
     }
 
     private void askMembers(CompletableFuture<Status> reply) {
@@ -76,7 +90,7 @@ public final class Upgrades {
             nodes.add(node);
             if (nodes.size() == members.size()) {
                 nodes.sort(Comparator.comparing(NodeBuild::address));
-                reply.complete(new Status(ticks.view().level(), nodes, Outdated.in(ticks.view())));
+                addOutdated(nodes, reply);
             }
         };
         for (Member member : members) {

@@ -91,6 +91,36 @@ final class OutdatedQueriesTest {
     }
 
     @Test
+    void theQueriesThatUseARoundedTimeAreNamedUntilTheyAreCreatedAgain() throws IOException {
+        World world = new World(2);
+        DiskArchive.read(Path.of("src/test/resources/kept/0.4.0/disks.zip"), world);
+        Site site = new Site(world, Story.STOP_SECOND + 2);
+        String plain = "CREATE QUERY plain AS SELECT v FROM volts WHERE TO_TIMESTAMP(x) > ts;";
+        site.sql(Site.ADMIN, """
+                CREATE STREAM volts (ts TIMESTAMP, v BIGINT, x DOUBLE, WATERMARK FOR ts AS ts);
+                CREATE QUERY moved AS SELECT EXTRACT(DAY FROM ts + x * INTERVAL '1' SECOND) AS d FROM volts;
+                CREATE QUERY summed AS SELECT COUNT(*) FILTER (WHERE TO_TIMESTAMP(x) - ts > INTERVAL '1' SECOND) AS n
+                    FROM TUMBLE(volts, ts, INTERVAL '1' SECOND) GROUP BY window_end;
+                CREATE QUERY layered AS SELECT LAG(v) OVER (ORDER BY ts) AS v FROM volts WHERE TO_TIMESTAMP(x) > ts;
+                CREATE ALARM raises ON volts RAISE WHEN TO_TIMESTAMP(x) > ts;
+                CREATE QUERY given AS SELECT TO_TIMESTAMP(x) AS t FROM volts;
+                CREATE QUERY whole AS SELECT v FROM volts WHERE TO_TIMESTAMP(v / 1000.0) > ts + 0.5 * INTERVAL '1' HOUR;
+                CREATE QUERY no_time AS SELECT v FROM volts WHERE CAST(ROUND(x) AS BIGINT) > v;""" + plain);
+        assertThat(site.await(site.as(Site.ADMIN).finalizeUpgrade()).outdated())
+                .filteredOn(query -> query.reason().contains("rounds"))
+                .map(Outdated.Query::name)
+                .containsExactlyInAnyOrder("plain", "moved", "summed", "layered", "raises");
+
+        world.runFor(1_000);
+        site.sql(Site.ADMIN, "DROP QUERY plain;" + plain);
+
+        assertThat(site.await(site.as(Site.ADMIN).upgradeStatus()).outdated())
+                .map(Outdated.Query::name)
+                .contains("moved")
+                .doesNotContain("plain");
+    }
+
+    @Test
     void theUpgradesStatusNamesTheQueriesThatKeepACorrectedRule() throws IOException {
         World world = new World(2);
         DiskArchive.read(Path.of("src/test/resources/kept/0.3.0/disks.zip"), world);
