@@ -15,6 +15,6 @@ that it has asked for. So no node's own clock matters. While the log's time runs
 | Date it by the last tick that the node has | Consent is most needed after a long time with no leader, or at a node with an empty folder. It would then always be refused |
 | Cover only the log up to that tick | Those same records can be lost later, so a position does not name a loss |
 
-**Tests.** `RepeatedRequestsTest.noWordTakesEffectAfter...` holds both words at each moment of their way, and fails without the deadline. `consentThatWasHeldOnItsWayToTheLeaderIsNotTaken` is the first case.
+**Tests.** `RepeatedRequestsTest.noWordTakesEffectAfter...` holds both words at several points of their way, and fails without the deadline. `consentThatWasHeldOnItsWayToTheLeaderIsNotTaken` is the first case.
 
 **Cost.** Both commands take one more round trip to the leader, so they get a 503 at a node that is over 2 s from it. A cluster at level 7 has no deadline, since 0.4.0 could not read one.

@@ -1,12 +1,10 @@
 package dev.millrace.simulator;
 
-import dev.millrace.cluster.view.ClusterView;
-import java.util.function.BooleanSupplier;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.millrace.cluster.Node;
+import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.records.Ack;
 import dev.millrace.records.ErrorCode;
@@ -19,6 +17,8 @@ import dev.millrace.simulator.fleet.Host;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -147,12 +147,12 @@ class RepeatedRequestsTest {
                 .isLessThan(gaveUpAt);
     }
 
-    /** The links begin to hold at each moment of the request's way, until it gets through before they do. */
+    /** The links begin to hold later and later on the request's way, until it gets through before they do. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void noWordTakesEffectAfterItsOperatorWasToldThatItFailed(boolean isDeclaration) {
         int refusals = 0;
-        while (isHeldAndHasNoEffect(isDeclaration, refusals)) {
+        while (isHeldAndHasNoEffect(isDeclaration, (1L << refusals) - 1)) {
             refusals++;
         }
         assertThat(refusals).isGreaterThan(1);

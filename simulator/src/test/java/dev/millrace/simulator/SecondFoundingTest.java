@@ -1,7 +1,5 @@
 package dev.millrace.simulator;
 
-import org.jspecify.annotations.Nullable;
-import dev.millrace.records.ProducerNumber;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +10,7 @@ import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.status.ClusterStatus;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.records.MillraceException;
+import dev.millrace.records.ProducerNumber;
 import dev.millrace.simulator.fleet.Host;
 import dev.millrace.simulator.world.Machine;
 import dev.millrace.simulator.world.World;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

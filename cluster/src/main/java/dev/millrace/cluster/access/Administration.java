@@ -1,7 +1,7 @@
 package dev.millrace.cluster.access;
 
-import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.log.TickHistory;
+import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.sequencer.AuditEntry;
@@ -30,7 +30,8 @@ public final class Administration {
     private final TickHistory history;
     private final Upgrades upgrades;
 
-    public Administration(Environment environment, Messenger messenger, TickLink ticks, TickHistory history, Sequencer sequencer) {
+    public Administration(
+            Environment environment, Messenger messenger, TickLink ticks, TickHistory history, Sequencer sequencer) {
         this.history = history;
         loop = environment.loop();
         this.messenger = messenger;

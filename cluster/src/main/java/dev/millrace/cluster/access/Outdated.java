@@ -1,22 +1,22 @@
 package dev.millrace.cluster.access;
 
-import java.util.stream.Stream;
-import java.util.function.Consumer;
-import java.util.ArrayList;
-import dev.millrace.sql.planner.RoundedTimes;
-import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.sql.plan.Aggregate;
 import dev.millrace.sql.plan.AlarmRule;
 import dev.millrace.sql.plan.OwnTime;
 import dev.millrace.sql.plan.QueryPlan;
+import dev.millrace.sql.planner.RoundedTimes;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Finds the queries whose stored plans keep a rule that a later release has corrected. No running query's plan can change, so only a new one follows it. */
 public final class Outdated {
@@ -70,9 +70,8 @@ public final class Outdated {
         return view.derived().all().stream()
                 .flatMap(stream -> view.catalog().queriesOn(stream.streamId()))
                 .filter(Outdated::isListed)
-                .flatMap(query -> reasonFor(query)
-                                .map(reason -> new Query(query.name().written(), reason))
-                                .stream())
+                .flatMap(query ->
+                        reasonFor(query).map(reason -> new Query(query.name().written(), reason)).stream())
                 .distinct()
                 .toList();
     }

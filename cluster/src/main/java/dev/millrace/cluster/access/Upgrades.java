@@ -1,8 +1,8 @@
 package dev.millrace.cluster.access;
 
-import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.runtime.Build;
 import dev.millrace.cluster.runtime.Messenger;
+import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.records.ErrorCode;

@@ -1,10 +1,10 @@
 package dev.millrace.cluster.consensus;
 
-import dev.millrace.records.wire.Appended;
-import dev.millrace.records.ProducerNumber;
 import static java.util.function.Predicate.not;
 
 import dev.millrace.cluster.runtime.Urgent;
+import dev.millrace.records.ProducerNumber;
+import dev.millrace.records.wire.Appended;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

@@ -1,6 +1,5 @@
 package dev.millrace.cluster.consensus;
 
-import dev.millrace.records.ProducerNumber;
 import dev.millrace.cluster.runtime.Disk;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Messenger;
@@ -9,6 +8,7 @@ import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.storage.SealedFile;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
+import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.wire.Bytes;
 import java.util.Collection;
 import java.util.LinkedHashSet;

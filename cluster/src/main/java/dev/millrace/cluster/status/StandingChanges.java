@@ -1,7 +1,7 @@
 package dev.millrace.cluster.status;
 
-import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.consensus.Consensus;
+import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.Messenger;

@@ -1,7 +1,7 @@
 package dev.millrace.cluster.view;
 
-import dev.millrace.records.ErrorCode;
 import dev.millrace.engine.time.StampSummary;
+import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Name;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.wire.Bytes;

@@ -66,7 +66,8 @@ final class NodeEndpoints {
     }
 
     static Call init(Request request) {
-        return Call.withoutBody(() -> request.reply(request.node().init(Requests.producerNumber(request.headers())), done -> new InitReply(true)));
+        return Call.withoutBody(() -> request.reply(
+                request.node().init(Requests.producerNumber(request.headers())), done -> new InitReply(true)));
     }
 
     static Call acceptLoss(Request request) {
