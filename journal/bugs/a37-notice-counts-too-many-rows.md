@@ -1,9 +1,19 @@
-# A37: a replaced query's notice counts more rows than it lacks
+# A37: a replaced query's notice counts the wrong rows
 
-**Found by** the full check, in seed 3 of `CountedOrToldTest.underFaults`. It is open.
+**Found by** the full check, in seed 3 of `CountedOrToldTest.underFaults`, once [H21's fix](h21-one-costly-query-causes-refusals.md) had given that seed a new course.
 
-**How it shows.** A `late` notice of `replaced_live` has a count of 10, and the check finds 8 rows for it that the query lacks.
+**How it showed.** A `late` notice counted 10 rows where the query lacked 8. Tracing it showed the worse half: if the new windows are the shorter ones, rows are missing and no notice tells of them.
 
-**Cause.** It has not been traced, and may be the check's mistake. The seed passed at 6beb11a1. The only change to the product since then takes one reading of a clock out of [H21's fix](h21-one-costly-query-causes-refusals.md). The simulator bills such readings, so the seed probably took a new course to an older bug.
+**Cause.** The watermark can jump past a handover and a later window too, as at the end of a hold. The handover is then backdated, so those windows are the replacement's. But the rows of that tick were still told by the old definition,
+which judged them by its own windows. In the seed, two rows were too late for a window of 200 ms, and counted in the replacement's window of 1 s.
 
-**Test.** That seed now runs as `aReplacedQuerysNoticeCountsOnlyTheRowsThatItLacks`, which is expected to fail. No fix has been tried.
+**Fix.** In that case the handover is dated 1 ms earlier, at the rows' `accepted_at` (`Succession.handoverTime`), so the replacement tells of them. The old definition's last window had closed by then. It applies from level 8.
+
+| Rejected | Why |
+|---|---|
+| Wait for the next time that the windows meet | That can be a month away |
+| Give twins an end of their own | Folds, shards and checkpoints would all need it |
+
+**Cost.** None.
+
+**Tests.** `HandoverTickTest` counted or told 999 and 1,001 of 1,000 rows without the fix. The seed runs unmarked again.

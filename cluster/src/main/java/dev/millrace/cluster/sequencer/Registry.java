@@ -264,10 +264,11 @@ final class Registry {
                 QueryInfo query = newestLife(understudy.name());
                 successions.remove(understudy.id());
                 room--;
-                make.accept(new Change.QueryHandedOver(query.id(), understudy.id(), time));
+                long at = overshot.isPresent() ? succession.handoverTime(overshot.getAsLong(), lastTime, view) : time;
+                make.accept(new Change.QueryHandedOver(query.id(), understudy.id(), at));
                 overshot.ifPresent(end -> make.accept(new Change.HandoverBackdated(
                         query.id(), understudy.id(), end, query.measured() == null ? end : lastTime)));
-                enact(new Change.QueryDropped(query.id(), query.shard(), time), "", make);
+                enact(new Change.QueryDropped(query.id(), query.shard(), at), "", make);
             }
         }
     }

@@ -63,11 +63,27 @@ record Succession(WindowGrid leaving, WindowGrid coming, QueryInfo query, QueryI
         long end = coarser.firstEndAfter(Math.max(from, Math.max(query.givesEndsAfter(), lastPartial) - 1));
         for (int tried = 0; end <= to && tried < MOST_ENDS_TRIED; tried++, end = coarser.firstEndAfter(end)) {
             if (isDueAt(end, to, view)) {
-                boolean passedMore = Math.min(leaving.firstEndAfter(end), coming.firstEndAfter(end)) <= to;
-                return passedMore ? OptionalLong.of(end) : OptionalLong.empty();
+                return firstEndOfEitherAfter(end) <= to ? OptionalLong.of(end) : OptionalLong.empty();
             }
         }
         return OptionalLong.empty();
+    }
+
+    /**
+     * The log's time of a handover at this overshot end. If a later window had closed when the tick's rows were accepted, the two may leave out
+     * different ones. Their windows are the understudy's, so it takes over before those rows, and its twin tells of them.
+     */
+    long handoverTime(long end, long lastTime, ClusterView view) {
+        long acceptedAt = view.time() - 1;
+        boolean comesBeforeRows = view.follows(Edition.EIGHTH)
+                && query.measured() != null
+                && acceptedAt > lastTime
+                && query.clock().endAt(acceptedAt, view) >= firstEndOfEitherAfter(end);
+        return comesBeforeRows ? acceptedAt : view.time();
+    }
+
+    private long firstEndOfEitherAfter(long end) {
+        return Math.min(leaving.firstEndAfter(end), coming.firstEndAfter(end));
     }
 
     /** Two streams may be held at different times. */

@@ -1,7 +1,6 @@
 package dev.millrace.simulator.measured;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.view.Change;
@@ -17,7 +16,6 @@ import dev.millrace.simulator.history.History;
 import dev.millrace.simulator.history.ShardEvents;
 import dev.millrace.simulator.measured.SerialRun.Reading;
 import dev.millrace.simulator.world.World;
-import dev.millrace.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -68,17 +66,6 @@ final class CountedOrToldTest {
     @ParameterizedTest
     @MethodSource("seeds")
     void underFaults(long seed) {
-        assumeTrue(seed != 3, "the next test runs it");
-        runUnderFaults(seed);
-    }
-
-    @KnownBug(value = "A37", shows = "the stamps that replaced_live lacks")
-    @Test
-    void aReplacedQuerysNoticeCountsOnlyTheRowsThatItLacks() {
-        runUnderFaults(3);
-    }
-
-    private void runUnderFaults(long seed) {
         start(seed, Shape::draw);
         Nemesis nemesis = new Nemesis(fleet, operator, new History());
         world.runFor(fleet.dice().between(15_000, 30_000));
