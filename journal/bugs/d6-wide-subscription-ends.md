@@ -16,6 +16,18 @@ That test failed once beside other work, since its node had only a part of its o
 
 **Cost.** On one core the last of 199,000 names begins 4 s after the reply's head, and the first at once. Each instalment reads stored results by itself.
 
-**Still in one turn.** Names are resolved against one view, so that all cursors from now agree. That takes about 0.4 s for 199,000 on one cold core. A node whose view has jumped also refreshes them all at once.
+**It came back.** The test [failed four times on a busy machine](t1-one-core-node-got-a-tenth-of-it.md), and then in three runs of three on a slower one. No collection took over 0.4 s. Samples of the loop's stack showed two long stretches, in which the JVM's compiler had half of the core.
 
-**Open again.** The test [failed four times on a busy machine](t1-one-core-node-got-a-tenth-of-it.md), and is marked as a race.
+| Stretch | Took |
+|---|---|
+| Resolving all names against one view, so that all cursors from now agree | 1.3 s |
+| Checking retention, finding the clocks, telling of the stall that the first stretch had caused, and naming every life in the first line | 1.7 to 2.6 s |
+
+The next beat ran before any tick could, and took the node's own stall for being cut off. A feed's check of its replicas and a read's deadline made the same mistake. A subscriber that resumed would have met the same on each node.
+
+**Second fix.** All three count only the time for which the node was listening (`Listening`). A silence of over 10 s counts whole, since such a node is far behind in any case.
+Cutting those stretches up was not tried: cursors would be resolved against different views, and a long collection would still end every subscription.
+
+**Its tests.** `OwnStallsTest` pauses a node for 3 s, and failed without the fix at each of seven moments. `WideSubscriptionTest` is unchanged, and has no mark.
+
+**Its cost.** A node that was paused for under 10 s, and wakes up cut off, ends its subscriptions up to 1.75 s later than before. Its progress stands still meanwhile. On one core, opening the widest subscription still delays that node's other results by those two stretches.

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.server.runtime.Address;
 import dev.millrace.server.runtime.FreePorts;
-import dev.millrace.testkit.KnownBug;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -28,7 +27,6 @@ class WideSubscriptionTest {
     private final HttpClient http =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
-    @KnownBug(value = "D6", shows = "no tick for 2 s", race = true)
     @Test
     void itGivesItsResults(@TempDir Path scratch) throws Exception {
         // Other tests run on that core too. Where nice is not allowed to put the node before them, it only warns.

@@ -4,6 +4,7 @@ import dev.millrace.cluster.delivery.FeedMessages.FollowShard;
 import dev.millrace.cluster.delivery.FeedMessages.ResultSpan;
 import dev.millrace.cluster.results.StoredWindow;
 import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.Listening;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.runtime.Timings;
@@ -46,6 +47,7 @@ final class Feed {
     private final Seconds seconds;
     private final ClusterView view;
     private final Sources sources;
+    private final Listening listening;
     private final Set<Leg> legs = new LinkedHashSet<>();
     private final QueryIndex<Strand> strands = new QueryIndex<>();
     private final Set<Strand> slices = new LinkedHashSet<>();
@@ -81,6 +83,7 @@ final class Feed {
         this.messenger = messenger;
         this.newVersion = newVersion;
         this.view = view;
+        listening = new Listening(environment.clock());
         sources = new Sources(shard, view, environment.clock(), messenger);
         version = newVersion.getAsLong();
         oldestAcceptedVersion = version;
@@ -191,7 +194,7 @@ final class Feed {
         if (dataLost != null) {
             MillraceException error = new MillraceException(ErrorCode.DATA_LOST, dataLost);
             legs.stream().filter(Leg::isLive).toList().forEach(leg -> leg.fail(error));
-        } else if (sources.silenceMs() >= Delivery.CUT_OFF_MS) {
+        } else if (listening.partOf(sources.silenceMs()) >= Delivery.CUT_OFF_MS) {
             MillraceException error = StoredReader.unreachable(shard);
             List.copyOf(legs).forEach(leg -> leg.fail(error));
         }

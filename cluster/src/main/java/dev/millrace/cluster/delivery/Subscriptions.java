@@ -1,6 +1,7 @@
 package dev.millrace.cluster.delivery;
 
 import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.Listening;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.runtime.Messenger;
@@ -52,6 +53,7 @@ final class Subscriptions implements Ticks.Listener {
     private final Set<OpenSubscription> unsettled = new LinkedHashSet<>();
     private final Set<OpenSubscription> awaiting = new LinkedHashSet<>();
     private final Pulse progress;
+    private final Listening listening;
 
     /** Of users' subscriptions, as is the next. */
     private int userCount;
@@ -71,6 +73,7 @@ final class Subscriptions implements Ticks.Listener {
         instalments = new Instalments(environment);
         memory = environment.memory().share(MemoryUse.SUBSCRIBERS);
         progress = new Pulse(environment.loop(), this::untilNextBeatMs, this::beat);
+        listening = new Listening(environment.clock());
     }
 
     /** The view must be fresh. */
@@ -309,7 +312,7 @@ final class Subscriptions implements Ticks.Listener {
     }
 
     private boolean beat() {
-        boolean cutOff = ticks.silenceMs() >= Delivery.CUT_OFF_MS;
+        boolean cutOff = listening.partOf(ticks.silenceMs()) >= Delivery.CUT_OFF_MS;
         for (OpenSubscription subscription : List.copyOf(open)) {
             if (cutOff) {
                 subscription.fail(new MillraceException(

@@ -2,6 +2,7 @@ package dev.millrace.cluster.results;
 
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.FadingSum;
+import dev.millrace.cluster.runtime.Listening;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.runtime.PeerHealth;
@@ -58,7 +59,9 @@ public final class ReplicaRead {
     private final @Nullable Haste haste;
     private final Record request;
     private final Consumer<ReadReply> then;
-    private final long deadlineMs;
+    private final long beganAtMs;
+    private final long patienceMs;
+    private final Listening listening;
 
     /** Those that have been asked in this round. */
     private final Set<String> tried = new HashSet<>();
@@ -87,11 +90,13 @@ public final class ReplicaRead {
         this.haste = haste;
         this.request = request;
         this.then = then;
-        deadlineMs = nowMs() + patienceMs;
+        this.patienceMs = patienceMs;
+        beganAtMs = nowMs();
+        listening = new Listening(context.environment().clock());
     }
 
     /**
-     * Answers on a later turn of the loop, and within the patience. A page is one that this node's view can read. The answer is
+     * Answers on a later turn of the loop, and within the patience, less any time for which the node stood still. A page is one that this node's view can read. The answer is
      * {@link ReadReply.Missing} only if all the replicas say so.
      */
     public static void start(Context context, Record request, long patienceMs, Consumer<ReadReply> then) {
@@ -118,7 +123,8 @@ public final class ReplicaRead {
         if (finishIfMissing()) {
             return;
         }
-        if (nowMs() >= deadlineMs || (haste != null && isOutOfReach())) {
+        long leftMs = patienceMs - listening.partOf(nowMs() - beganAtMs);
+        if (leftMs <= 0 || (haste != null && isOutOfReach(leftMs))) {
             finish(new ReadReply.NotNow());
             return;
         }
@@ -147,7 +153,7 @@ public final class ReplicaRead {
     }
 
     /** It goes by steps, so that a pause of this node's own does not count. */
-    private boolean isOutOfReach() {
+    private boolean isOutOfReach(long leftMs) {
         long waitedMs = ++steps * STEP_MS;
         boolean hearsNone = unable.containsAll(inReach);
         if (waitedMs >= Haste.LEAST_OVERDUE_MS && (hearsNone || waitedMs < FIRST_TIMEOUT_MS)) {
@@ -158,7 +164,7 @@ public final class ReplicaRead {
                                 replica,
                                 new DoYouHearMe(),
                                 DoYouHearMe.class,
-                                deadlineMs - nowMs(),
+                                leftMs,
                                 heard -> onHeard(replica, call),
                                 () -> {});
             }
