@@ -9,7 +9,9 @@
 **Why it stays.** No wait is exact, since a receiver may go on with a post after its connection has closed, as it may after a time-out. Waiting out the time-out would make the overlap rare.
 But a busy sink nearly always has a post under way, so each dead node would hold up its pages for 10 to 26 s. A late page is the worse fault. A drain, and a change of members, are exact.
 
-**A planned stop.** A model found 10 overlaps in 9 restarts of a rolling upgrade, with posts of 0.3 s. On SIGTERM a node now begins no post for 2 s, and first waits up to that long for those under way. Its other sinks' pages wait too, so it gives up on a slower post.
-A node with hundreds of clients takes longer to stop, and posts again meanwhile. At first it waited after it had closed its port. A model found that a gateway's rows were then kept out of their windows with no mark.
+**A planned stop.** A model found 10 overlaps in 9 restarts of a rolling upgrade, with posts of 0.3 s. On SIGTERM a node now waits until its posts are answered or time out. Each further post fails unsent, and a failure passes a sink to the next node at once.
+An earlier fix held further posts back instead. Those pages waited, so it gave up after 2 s and posted again, and the node's end cut those posts off. At first it waited after it had closed its port. A model found that a gateway's rows were then kept out of their windows with no mark.
+
+**Cost.** A receiver that hangs holds up a stop for its time-out, so `cluster stop` then kills the node after its 5 s. A sink that is passed on shows as `failing` until its next post is answered.
 
 **Tests.** `SinksTest.thePostOfANodeThatStandsStill...` is marked for it. `HttpReceiversTest.aStoppingNode...` has the planned stop.

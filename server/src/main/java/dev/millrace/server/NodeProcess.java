@@ -29,8 +29,6 @@ public final class NodeProcess {
     private static final int EXIT_DISK_FAILED = 74;
     private static final long LAST_REPLIES_MS = 500;
     private static final long STOP_WITHIN_MS = 1000;
-    /** The pages of all its other sinks wait meanwhile. */
-    private static final long LAST_POSTS_MS = 2000;
 
     /** Made in advance, for a heap that has no room to format a line. */
     private static final byte[] OUT_OF_HEAP_LINE =
@@ -94,8 +92,7 @@ public final class NodeProcess {
 
     private static void prepareToStop(RunningNode running, Node node) {
         // This comes first, since a closed port keeps rows out.
-        running.finishPosts(new CompletableFuture<Void>().completeOnTimeout(null, LAST_POSTS_MS, TimeUnit.MILLISECONDS))
-                .join();
+        running.finishPosts().join();
         node.onPortClosed();
         running.sendClientsAway(LAST_REPLIES_MS);
         node.prepareToStop()

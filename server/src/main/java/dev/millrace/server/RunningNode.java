@@ -128,8 +128,8 @@ public final class RunningNode implements AutoCloseable {
     }
 
     /** See {@link HttpReceivers#finishPosts}. */
-    CompletableFuture<?> finishPosts(CompletableFuture<?> until) {
-        return receivers.finishPosts(until);
+    CompletableFuture<?> finishPosts() {
+        return receivers.finishPosts();
     }
 
     /** Whether any node has accepted records in about the last second. */

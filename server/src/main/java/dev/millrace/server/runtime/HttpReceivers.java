@@ -39,16 +39,19 @@ public final class HttpReceivers implements Receivers {
     private final Executor callers = Executors.newCachedThreadPool(new DefaultThreadFactory("sinks", true));
 
     private final List<CompletableFuture<?>> posts = new ArrayList<>();
-    private CompletableFuture<?> gate = CompletableFuture.allOf();
+    private boolean isStopping;
 
-    /** Begins no further post before that future is done. Completes once the posts under way have ended, or then. */
-    public synchronized CompletableFuture<?> finishPosts(CompletableFuture<?> until) {
-        gate = until;
-        return CompletableFuture.anyOf(until, CompletableFuture.allOf(posts.toArray(CompletableFuture<?>[]::new)));
+    /** Each further post fails unsent, which passes its sink to another node. Completes once those under way are answered or have timed out. */
+    public synchronized CompletableFuture<?> finishPosts() {
+        isStopping = true;
+        return CompletableFuture.allOf(posts.toArray(CompletableFuture<?>[]::new));
     }
 
     @Override
     public synchronized CompletableFuture<Optional<String>> post(SinkTarget target, String idempotencyKey, Bytes body) {
+        if (isStopping) {
+            return CompletableFuture.completedFuture(Optional.of("its node was stopping"));
+        }
         CompletableFuture<Optional<String>> post = send(target, idempotencyKey, body);
         posts.removeIf(CompletableFuture::isDone);
         posts.add(post);
@@ -59,8 +62,7 @@ public final class HttpReceivers implements Receivers {
         PauseWatch watch = PauseWatch.start();
         long withinMs = ANSWER_WITHIN_MS + 1000 * (body.length() / SLOWEST_BYTES_A_SECOND);
         BooleanSupplier isStale = () -> watch.hasPaused() || watch.isStopped();
-        return gate.thenCompose(open ->
-                        make(() -> ReceiverCall.post(target, idempotencyKey, body, isStale), withinMs, bytes -> {}))
+        return make(() -> ReceiverCall.post(target, idempotencyKey, body, isStale), withinMs, bytes -> {})
                 .whenComplete((status, failure) -> watch.stop())
                 .handle((status, failure) ->
                         failure == null ? refusalOf(status) : Optional.of(causeOf(failure, withinMs)));

@@ -107,25 +107,20 @@ class HttpReceiversTest {
     }
 
     @Test
-    void aStoppingNodeFinishesItsPostAndHoldsOthersBackForAWhile() throws Exception {
+    void aStoppingNodeFinishesItsPostAndBeginsNoOther() throws Exception {
         try (ServerSocket receiver = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             HttpReceivers receivers = new HttpReceivers();
             CompletableFuture<Optional<String>> first = receivers.post(targetAt(receiver), "first", BODY);
-            CompletableFuture<Void> patience = new CompletableFuture<>();
-            CompletableFuture<?> finished = receivers.finishPosts(patience);
+            CompletableFuture<?> finished = receivers.finishPosts();
             CompletableFuture<Optional<String>> second = receivers.post(targetAt(receiver), "second", BODY);
             assertThat(finished).isNotDone();
+            assertThat(second).isCompletedWithValue(Optional.of("its node was stopping"));
 
             answerWith(OK, receiver);
             finished.join();
             assertThat(first.join()).isEmpty();
             receiver.setSoTimeout(100);
             assertThatThrownBy(receiver::accept).isInstanceOf(SocketTimeoutException.class);
-
-            receiver.setSoTimeout(0);
-            patience.complete(null);
-            receiver.accept().close();
-            assertThat(second.join()).isPresent();
         }
     }
 
