@@ -10,3 +10,6 @@ The cluster was not ready for as long as it ran, and a producer that tried it ha
 **Fix.** A connection's greeting gives its build's level. Once the cluster has begun a higher one, its frames are dropped, so the node stays lost. Both ends log why.
 
 **Test.** `PeerNetworkTest.aBuildThatLacksTheClustersLevelIsNotHeard`, and the tester's script on real nodes of both releases.
+
+**A lead that was ruled out.** A tester still saw 19 of 19 windows marked beside such a node. Any absent node whose port opens again is waited for, since rows may lie in its sockets.
+On real nodes that marked 41 windows of a second, and none of the next 37, though the old node ran on.

@@ -2,7 +2,7 @@
 
 **Found by** a model testing the operator's tools.
 
-**How it showed.** The first node in `--join` took over a second to answer. The command tried again, and exited 1 with "already belongs to a cluster, so nothing was done", though it had founded that cluster.
+**How it showed.** The first node in `--join` took over a second to answer. The command tried again, and failed with "already belongs to a cluster, so nothing was done", though it had founded that cluster.
 
 **Cause.** The command numbers its request, but this endpoint ignored the number.
 

@@ -12,6 +12,7 @@ import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.fleet.Host;
 import dev.millrace.simulator.world.FakeDisk;
+import dev.millrace.testkit.KnownBug;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -72,6 +73,21 @@ class DataLossTest {
 
         assertThat(scene.results()).containsExactly(1L, 3L);
         assertThat(scene.await(scene.node(0).status()).ready()).isTrue();
+    }
+
+    @KnownBug(value = "H72", shows = "the later loss awaits consent")
+    @Test
+    void aConsentDoesNotCoverALossThatComesBeforeTheNextCheckpoint() {
+        scene.world.runFor(11_000);
+        scene.await(scene.ingest(0, 1, 1));
+        scene.await(scene.node(2).acceptLoss());
+        scene.world.runFor(100);
+        killAllAndDeleteBatches();
+        scene.world.runFor(12_000);
+
+        assertThat(scene.await(scene.node(0).status()).problems())
+                .as("the later loss awaits consent")
+                .anyMatch(problem -> problem.contains("results have stopped") && problem.contains("accept-loss"));
     }
 
     @Test
