@@ -12,6 +12,8 @@
 | Also store the whole state in each round, so that nothing is replayed | A restore without the key would still go on with the list. Rebuilding that state takes seconds too |
 | Undo the fix of H13 | Every archive would again show the secrets, which is worse than some seconds of lag that is told |
 
-These were judged by reading the code, and none was built.
+**What was tried.** The first two were built together. The backup kept the state in memory, and stored it in each round until the list's last sink was defined. A restore paused the list's sinks, and without the key made them wait for their secrets.
+The marked test passed, and so did restores from the middle of a list. But on a real node with 40,000 rules, on four cores that it shared with a build, the lag still reached 11 s for a list that created them, and 16 s for one that edited them.
+With no sink in the list it reached 4.9 and 5.0 s. The old code was not measured beside it. The likely cause is the time to rebuild and write the state, which the simulator does not charge, so the marked test alone cannot show a fix. The change was not kept.
 
 **Test.** `RestoredSinksTest.soItDoesIfThatDefinesASink` is marked for it.
