@@ -15,6 +15,8 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A step that is too costly or too large leaves its shard, or is tried again in another way. Work that was given up is not done again. */
 @Timeout(value = 40, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -82,8 +84,16 @@ class BoundedStepsTest {
             restartAll(scene);
             scene.world.runFor(3000);
         }
+        // From here on the others catch up, and the node ends only in the fork's work.
         scene.machine(0).setCpuTaskMicros(0);
+        scene.machine(0).setBackgroundWaitMicros(60_000_000);
+        for (int crash = 0; crash < 2; crash++) {
+            restartAll(scene);
+            scene.world.runFor(4000);
+        }
+        scene.machine(0).setBackgroundWaitMicros(0);
         restartAll(scene);
+
         assertOnlyTheDroppedQueryIsGivenUp(scene);
     }
 
@@ -110,11 +120,11 @@ class BoundedStepsTest {
         assertThat(scene.lines).anyMatch(ResultLine.Ended.class::isInstance);
     }
 
-    @KnownBug(value = "H54", shows = "its usual end")
-    @Test
-    void soDoesOneWhoseReplayIsInterruptedThreeTimes() {
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5, 9, 25})
+    void soDoesOneWhoseReplayIsInterruptedManyTimes(int cuts) {
         Scene scene = sceneWithADropThatIsNotReached();
-        for (int cut = 0; cut < 3; cut++) {
+        for (int cut = 0; cut < cuts; cut++) {
             scene.machine(0).kill();
             scene.world.runFor(3100);
         }
@@ -123,6 +133,42 @@ class BoundedStepsTest {
         scene.world.runFor(30_000);
         scene.subscribe(0, "p");
         scene.world.runFor(5000);
+        assertThat(scene.lines).as("its usual end").anyMatch(ResultLine.Ended.class::isInstance);
+        assertThat(scene.windows()).hasSize(1);
+    }
+
+    @Test
+    void andOneWhoseForkIsLateButOnItsWay() {
+        assertEndsAsUsualInASlowFork(300_000);
+    }
+
+    @KnownBug(value = "H54", shows = "its usual end")
+    @Test
+    void andOneWhoseForkGetsNoTurnForLong() {
+        assertEndsAsUsualInASlowFork(20_000_000);
+    }
+
+    private static void assertEndsAsUsualInASlowFork(long waitMicros) {
+        Scene scene = new Scene(Shape.ofNodes(1).withHeap(8 << 20), "SELECT id FROM s WHERE id < 0");
+        scene.sql(0, "CREATE QUERY p AS SELECT id, RPAD('', 100) AS t" + SECONDS + " ORDER BY id");
+        scene.world.runFor(2000);
+        // One burst takes it to a fork. From then on it is light.
+        scene.await(scene.ingest(0, LongStream.range(0, 1000)));
+        scene.world.runFor(20_000);
+        assertThat(status(scene).heavyQueries()).isNotEmpty();
+        scene.machine(0).setBackgroundWaitMicros(waitMicros);
+        for (int second = 0; second < 20; second++) {
+            scene.await(scene.ingest(0, second, 1));
+            scene.world.runFor(1000);
+        }
+        assertThat(status(scene).shards()).anyMatch(shard -> shard.lagMs() > 4000);
+        scene.sql(0, "DROP QUERY p");
+        scene.world.runFor(30_000);
+        scene.machine(0).setBackgroundWaitMicros(0);
+        scene.world.runFor(30_000);
+        scene.subscribe(0, "p");
+        scene.world.runFor(5000);
+
         assertThat(scene.lines).as("its usual end").anyMatch(ResultLine.Ended.class::isInstance);
     }
 

@@ -15,12 +15,47 @@ final class Laggards {
     /** A longer wait between two reviews was a stall, or another leader's term. */
     private static final long LONGEST_GAP_MS = 1000;
 
+    /** A fault that lasts this long may be the fork's own doing. */
+    private static final long LATE_WITH_OTHERS_MS = 60_000;
+
+    /** Work that will be done within this is worth waiting for. */
+    private static final long SOON_MS = 120_000;
+
+    /** The time for which this leader has seen a fork late. */
+    private static final class Spell {
+        long lastedMs;
+
+        /** The part of it in which the founding shards kept up. */
+        long aloneMs;
+
+        long through;
+
+        // Its pace is taken over laps of LATE_ALONE_MS.
+        long lapMs;
+        long lapFrom;
+        long gainedInLastLap;
+
+        Spell(long through) {
+            lapFrom = through;
+        }
+
+        void extend(long gapMs, boolean isAlone, long newThrough) {
+            lastedMs += gapMs;
+            aloneMs += isAlone ? gapMs : 0;
+            through = Math.max(through, newThrough);
+            lapMs += gapMs;
+            if (lapMs >= LATE_ALONE_MS) {
+                gainedInLastLap = through - lapFrom;
+                lapFrom = through;
+                lapMs = 0;
+            }
+        }
+    }
+
     private final ClusterView view;
     private final Evidence evidence;
 
-    /** For each fork that is late, how much of that spell the founding shards have kept up. */
-    private Map<ShardId, Long> lateAloneMs = Map.of();
-
+    private Map<ShardId, Spell> spells = Map.of();
     private long reviewedAt;
 
     Laggards(ClusterView view, Evidence evidence) {
@@ -31,19 +66,34 @@ final class Laggards {
     void review() {
         long gapMs = view.time() - reviewedAt;
         reviewedAt = view.time();
-        boolean counts = gapMs <= LONGEST_GAP_MS
-                && view.shards().stream().filter(shard -> !shard.isForked()).noneMatch(this::isLate);
-        Map<ShardId, Long> stillLate = new HashMap<>();
+        boolean isAlone = view.shards().stream().filter(shard -> !shard.isForked()).noneMatch(this::isLate);
+        Map<ShardId, Spell> stillLate = new HashMap<>();
         for (ShardId shard : view.shards()) {
             if (shard.isForked() && isLate(shard)) {
-                stillLate.put(shard, lateAloneMs.getOrDefault(shard, 0L) + (counts ? gapMs : 0));
+                long through = evidence.standings(shard, view).stream()
+                        .mapToLong(progress -> progress.usage().through())
+                        .reduce(view.shardMap().floorOf(shard), Math::max);
+                Spell spell = spells.getOrDefault(shard, new Spell(through));
+                spell.extend(gapMs <= LONGEST_GAP_MS ? gapMs : 0, isAlone, through);
+                stillLate.put(shard, spell);
             }
         }
-        lateAloneMs = stillLate;
+        spells = stillLate;
     }
 
     boolean includes(ShardId fork) {
-        return lateAloneMs.getOrDefault(fork, 0L) >= LATE_ALONE_MS;
+        Spell spell = spells.get(fork);
+        return spell != null && spell.aloneMs >= LATE_ALONE_MS;
+    }
+
+    /** Whether it has had its chance to get through this time, and at its present pace will not do so soon. */
+    boolean isFarFrom(ShardId fork, long time) {
+        Spell spell = spells.get(fork);
+        if (spell == null || (spell.aloneMs < LATE_ALONE_MS && spell.lastedMs < LATE_WITH_OTHERS_MS)) {
+            return false;
+        }
+        long gainInALap = Math.max(spell.gainedInLastLap, spell.through - spell.lapFrom);
+        return time - spell.through > gainInALap * (SOON_MS / LATE_ALONE_MS);
     }
 
     private boolean isLate(ShardId shard) {

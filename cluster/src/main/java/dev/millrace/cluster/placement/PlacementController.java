@@ -14,6 +14,7 @@ import dev.millrace.cluster.view.Submission;
 import dev.millrace.engine.FoldCost;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.records.wire.Bytes;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -178,13 +179,21 @@ public final class PlacementController {
                 continue;
             }
             if (isLate && wasDroppedAgo(query, laggards.includes(shard) ? SHORTEST_GRACE_MS : LONGEST_GRACE_MS)) {
-                if (map.givenThrough(query).orElse(Long.MAX_VALUE) < map.foldsUntil(shard, query)) {
+                if (map.givenThrough(query).orElse(Long.MAX_VALUE) < map.foldsUntil(shard, query)
+                        && (isLarge(query, progress.usage()) || laggards.isFarFrom(shard, map.foldsUntil(shard, query)))) {
                     orders.giveUp(query.id(), "it was dropped while it was behind, and its last windows were given up");
                 }
             } else if (!isLate && map.keysOf(shard).from().length() == 0 && mayRejoin(query, shard)) {
                 orders.rejoin(query.id());
             }
         }
+    }
+
+    private boolean isLarge(QueryInfo query, NodeReport.Usage usage) {
+        return usage.folds().stream()
+                .filter(new ShardBudget(workBudget, usage.roomBytes())::isLarge)
+                .flatMapToLong(fold -> Arrays.stream(fold.queryIds()))
+                .anyMatch(id -> id == query.id());
     }
 
     /** The storm is back, and a move that has been split off in its turn would only hold the state twice. */

@@ -22,14 +22,17 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The way out when some query's work hangs a shard or ends the node in a way that no limit foresaw: dropping it is enough.
  *
  * <p>A dropped query still owes its last windows. It becomes a <em>suspect</em> once this node has started several times without
- * getting through them, or a founding shard has stood in one step for long. No replica here runs a suspect. It is split off from any
- * other queries, and its fork stands still until the leader gives it up for being late, unless the other replicas finish it.
+ * getting through them, or a founding shard has stood in one step for long. A suspect is split off from any other queries.
+ * Those starts may have ended for any reason, so its fork is put on <em>trial</em>: it runs once the founding shards have caught up. If
+ * the node ends in its trials too, or it stood in a step, the fork stands still until the leader gives it up for being late, unless the
+ * other replicas finish it.
  *
  * <p>Windows that a node may have given just before it died cannot be given up. They are tried more often, and then their fork stands
  * still too, so that the status names it as stuck.
@@ -38,9 +41,11 @@ final class DroppedWork {
     /** A node may be killed once or twice in a replay through no fault of a query's. */
     private static final int MOST_TRIES = 3;
 
+    private static final int MOST_TRIES_WITH_TRIALS = MOST_TRIES + 2;
     private static final int MOST_TRIES_IN_DOUBT = 8;
 
     private static final long REVIEW_GAP_MS = 250;
+    private static final long CAUGHT_UP_LAG_MS = 2000;
 
     /** Counted, and not timed, so that a pause of the whole node is no stall. */
     private static final int REVIEWS_OF_A_STALL = 40;
@@ -90,7 +95,7 @@ final class DroppedWork {
 
     /** A run has begun, which may end the node before the next review is due. */
     void onRun() {
-        if (reviews < REVIEWS_OF_A_START / 2) {
+        if (reviews < REVIEWS_OF_A_START / 2 || !triedSinceStart.containsAll(tries.keySet())) {
             reviewAtMs = Long.MIN_VALUE;
         }
     }
@@ -119,26 +124,31 @@ final class DroppedWork {
     }
 
     private void countTries(Map<ShardId, Replica> replicas) {
-        if (reviews < REVIEWS_OF_A_START) {
-            reviews++;
-            view.catalog().queries().stream()
-                    .filter(query -> query.isDropped()
-                            && owing(query, replicas).stream()
-                                    .anyMatch(shard -> Objects.requireNonNull(replicas.get(shard))
-                                                    .run()
-                                            != null))
-                    .filter(query -> triedSinceStart.add(query.id()))
-                    .forEach(query -> tries.merge(query.id(), 1, Integer::sum));
-        }
+        Stream<QueryInfo> watched = reviews < REVIEWS_OF_A_START
+                ? view.catalog().queries().stream()
+                : List.copyOf(tries.keySet()).stream().flatMap(id -> Stream.ofNullable(view.catalog().query(id)));
+        watched.filter(QueryInfo::isDropped).forEach(query -> countTry(query, replicas));
+        reviews = Math.min(REVIEWS_OF_A_START, reviews + 1);
         replicas.forEach((shard, replica) -> {
             ShardRun run = replica.run();
             if (run != null && !shard.isForked() && run.countStall() >= REVIEWS_OF_A_STALL) {
                 map.queriesOf(shard).stream()
                         .filter(query ->
                                 query.isDropped() && owing(query, replicas).contains(shard))
-                        .forEach(query -> tries.put(query.id(), MOST_TRIES + 1));
+                        .forEach(query -> tries.put(query.id(), MOST_TRIES_WITH_TRIALS + 1));
             }
         });
+    }
+
+    /** Only a trial counts against a suspect. */
+    private void countTry(QueryInfo query, Map<ShardId, Replica> replicas) {
+        boolean isSuspect = tries.getOrDefault(query.id(), 0) >= MOST_TRIES;
+        boolean isRunning = owing(query, replicas).stream()
+                .filter(shard -> shard.isForked() || !isSuspect)
+                .anyMatch(shard -> Objects.requireNonNull(replicas.get(shard)).run() != null);
+        if (isRunning && triedSinceStart.add(query.id())) {
+            tries.merge(query.id(), 1, Integer::sum);
+        }
     }
 
     /** A view that is being read again may not know the query yet, nor of its drop. */
@@ -176,13 +186,20 @@ final class DroppedWork {
             int failed = triedSinceStart.contains(id) ? count - 1 : count;
             if (query != null && failed >= MOST_TRIES) {
                 owing(query, replicas).stream()
-                        .filter(shard -> !shard.isForked() || mayBeGivenUp(query) || failed >= MOST_TRIES_IN_DOUBT)
+                        .filter(shard -> !shard.isForked() || !isOnTrial(query, failed, replicas))
                         .forEach(shard -> suspects.computeIfAbsent(shard, absent -> new ArrayList<>())
                                 .add(id));
             }
         });
         held.clear();
         suspects.forEach(this::hold);
+    }
+
+    private boolean isOnTrial(QueryInfo query, int failed, Map<ShardId, Replica> replicas) {
+        return failed < (mayBeGivenUp(query) ? MOST_TRIES_WITH_TRIALS : MOST_TRIES_IN_DOUBT)
+                && (triedSinceStart.contains(query.id())
+                        || replicas.entrySet().stream()
+                                .allMatch(each -> each.getKey().isForked() || each.getValue().lagMs() <= CAUGHT_UP_LAG_MS));
     }
 
     private boolean mayBeGivenUp(QueryInfo query) {

@@ -331,11 +331,10 @@ class PlacementControllerTest {
         view.apply(new Change.QueryDropped(0, FOUNDING, droppedAt));
         passTo(droppedAt + 600_000);
         upgrade();
-        passTo(view.time() + forMs);
         NodeReport.Usage usage = new NodeReport.Usage(FLOOR, 0, ROOM, 0, List.of(), List.of());
         reports.clear();
         reports.put(fork, new NodeReport.ShardProgress(fork, view.time() - FLOOR, FLOOR, List.of(), usage, List.of()));
-        review();
+        reviewFor(forMs);
         return droppedAt;
     }
 
