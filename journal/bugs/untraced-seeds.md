@@ -25,4 +25,11 @@ At c2e4d064, 13 of 420 new seeds failed.
 | 3610050 | `Posted` | A sink resolved a key that was still raised, after its alarm was dropped and created again while it was paused. It passes since sinks' refreshes changed. Untraced |
 | 3610055 | `Converges` | A node that had joined was not ready after a minute, since its results were 200 ms behind, beside forks that lagged by 30 s. It still fails: all three nodes say that their results are behind, ordinary shards lag by 0.5 s and forks by a minute, and records are slowed but not refused. That looks like [D3](d3-late-without-refusing.md), on nodes that plan on 1.5 MB as in [K29](k29-tiny-memories.md) |
 
-Seed 4100060 fails `Converges`, at 6bc219cd too. Seed 4100077 fails `Prompt` at e7e176a7, and passes at 6bc219cd. Neither has been traced.
+At fc9bb36c, 149 of the 150 seeds from 1700000 on pass, and none fails `Stacked`, `Posted` or `NotOurDelay`. The other is [K60](k60-late-window-on-a-tiny-heap.md). These were run there too.
+
+| Seed | Check | What was found |
+|---|---|---|
+| 4100060 | `Converges` | It is the workload's mistake, and still fails. On a heap of 1.2 MB it asks for patterns that need 47 KiB, when others have 261 of the 301 KiB for definitions. The request is rightly refused, and the workload sends it for ever |
+| 4100077 | `Prompt` | It passes, so it was traced at e7e176a7. A lone node with a heap of 1.6 MB had made about 80 forks, and two windows came 425 and 450 ms late. The worse one's fork had all its records, and waited for room for windows, as a fork is meant to on a full node. The check does not excuse that |
+| 3610043 | `Converges` | It passes, and was not traced at c2e4d064 |
+| 3610055 | `Converges` | It fails as above, with forks up to 58 s behind. It was traced no further, and takes minutes to run, so it has no test of its own |

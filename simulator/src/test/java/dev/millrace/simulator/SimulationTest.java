@@ -105,6 +105,14 @@ class SimulationTest {
         assertThat(second).isEqualTo(first).isNotEmpty();
     }
 
+    /** This seed draws nodes that plan on 633 kB, and kills one of three. */
+    @Test
+    @Execution(ExecutionMode.CONCURRENT)
+    @KnownBug(value = "K60", shows = "BarelyFlinches", race = true)
+    void aLoneCrashHoldsNoWindowForASecondOnATinyHeap() {
+        Simulation.run(1700004, line -> {});
+    }
+
     /** This seed draws a share for folds that is smaller than one graph's scratch space. */
     @Test
     @Execution(ExecutionMode.CONCURRENT)

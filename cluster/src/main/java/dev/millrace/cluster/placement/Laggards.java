@@ -66,7 +66,8 @@ final class Laggards {
     void review() {
         long gapMs = view.time() - reviewedAt;
         reviewedAt = view.time();
-        boolean isAlone = view.shards().stream().filter(shard -> !shard.isForked()).noneMatch(this::isLate);
+        boolean isAlone =
+                view.shards().stream().filter(shard -> !shard.isForked()).noneMatch(this::isLate);
         Map<ShardId, Spell> stillLate = new HashMap<>();
         for (ShardId shard : view.shards()) {
             if (shard.isForked() && isLate(shard)) {

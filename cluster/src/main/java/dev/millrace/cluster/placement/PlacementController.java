@@ -180,7 +180,8 @@ public final class PlacementController {
             }
             if (isLate && wasDroppedAgo(query, laggards.includes(shard) ? SHORTEST_GRACE_MS : LONGEST_GRACE_MS)) {
                 if (map.givenThrough(query).orElse(Long.MAX_VALUE) < map.foldsUntil(shard, query)
-                        && (isLarge(query, progress.usage()) || laggards.isFarFrom(shard, map.foldsUntil(shard, query)))) {
+                        && (isLarge(query, progress.usage())
+                                || laggards.isFarFrom(shard, map.foldsUntil(shard, query)))) {
                     orders.giveUp(query.id(), "it was dropped while it was behind, and its last windows were given up");
                 }
             } else if (!isLate && map.keysOf(shard).from().length() == 0 && mayRejoin(query, shard)) {

@@ -126,7 +126,8 @@ final class DroppedWork {
     private void countTries(Map<ShardId, Replica> replicas) {
         Stream<QueryInfo> watched = reviews < REVIEWS_OF_A_START
                 ? view.catalog().queries().stream()
-                : List.copyOf(tries.keySet()).stream().flatMap(id -> Stream.ofNullable(view.catalog().query(id)));
+                : List.copyOf(tries.keySet()).stream()
+                        .flatMap(id -> Stream.ofNullable(view.catalog().query(id)));
         watched.filter(QueryInfo::isDropped).forEach(query -> countTry(query, replicas));
         reviews = Math.min(REVIEWS_OF_A_START, reviews + 1);
         replicas.forEach((shard, replica) -> {
@@ -199,7 +200,8 @@ final class DroppedWork {
         return failed < (mayBeGivenUp(query) ? MOST_TRIES_WITH_TRIALS : MOST_TRIES_IN_DOUBT)
                 && (triedSinceStart.contains(query.id())
                         || replicas.entrySet().stream()
-                                .allMatch(each -> each.getKey().isForked() || each.getValue().lagMs() <= CAUGHT_UP_LAG_MS));
+                                .allMatch(each -> each.getKey().isForked()
+                                        || each.getValue().lagMs() <= CAUGHT_UP_LAG_MS));
     }
 
     private boolean mayBeGivenUp(QueryInfo query) {
