@@ -22,5 +22,6 @@ In the simulator, such a query ended in an `error` in place of its `ends_at`. So
 
 **Tests.** `BoundedStepsTest.soDoesOneWhoseReplayIsInterruptedManyTimes` and `andOneWhoseForkIsLateButOnItsWay`. `andOneWhoseForkGetsNoTurnForLong` is marked.
 The test of a crash loop had the same three kills as this bug's test, and the opposite assertion. It now also kills the node in both trials.
+The fix also failed a test in `LeaseTest`, whose power cuts stand for work that ends the node. A trace showed that 17 of its 20 cuts came while that work was held back, and that it finished at its first trial, as it should. Those cuts now come in the trials.
 
 **Cost.** A query that really ends nodes does so five times after its `DROP`, and not three. One that is costly only to fold may go on for about two minutes after it.

@@ -21,6 +21,7 @@ class LeaseTest {
             "SELECT COUNT(*) AS n FROM TUMBLE(s, accepted_at, INTERVAL '1' SECOND) GROUP BY window_end";
     private static final String ALERT = "SELECT id FROM s";
     private static final long SLOW_TASK_MICROS = 60_000;
+    private static final long ENDLESS_MICROS = 600_000_000;
 
     @ParameterizedTest
     @ValueSource(strings = {COUNT, ALERT})
@@ -42,7 +43,7 @@ class LeaseTest {
     void aWindowStaysReadableThoughEveryNodeDiesAsItIsGiven(int nodes, boolean hasWindows) {
         for (int afterMs = 0; afterMs <= 440; afterMs += 40) {
             Scene scene = new Scene(nodes, hasWindows ? COUNT : ALERT);
-            ResultLine.Window given = giveAndCrash(scene, afterMs, 3);
+            ResultLine.Window given = giveAndCrash(scene, afterMs, 5);
             scene.world.runFor(30_000);
             scene.awaitReady();
 
@@ -85,7 +86,9 @@ class LeaseTest {
     void andIsTriedAgainIfItIsNot() {
         Scene scene = new Scene(1, COUNT);
         ResultLine.Window given = giveAndCrash(scene, 0, 20);
-        scene.world.runFor(150_000);
+        scene.world.runFor(70_000);
+        assertThat(status(scene, 0).problems()).anyMatch(problem -> problem.contains("accept-loss"));
+        scene.world.runFor(80_000);
 
         assertReadsAgain(scene, given);
     }
@@ -111,7 +114,7 @@ class LeaseTest {
         assertThat(scene.lines).anyMatch(ResultLine.Stopped.class::isInstance);
     }
 
-    /** No step gets done between the window and the last crash. */
+    /** No step of the query gets done between the window and the last crash. */
     private static ResultLine.Window giveAndCrash(Scene scene, int afterMs, int crashes) {
         scene.subscribe(0);
         scene.world.runFor(2000);
@@ -133,11 +136,13 @@ class LeaseTest {
         assertThat(map(scene, 0).fitsThrough(given.query().shard())).isLessThan(end);
         scene.world.runFor(afterMs);
         for (int crash = 0; crash < crashes; crash++) {
-            restartAll(scene, 60_000_000);
+            // After three, the query is in a fork, which is tried only once the others have caught up.
+            boolean isInFork = crash >= 3;
+            restartAll(scene, isInFork ? 0 : ENDLESS_MICROS, isInFork ? ENDLESS_MICROS : 0);
             // Long enough for the leader to give the query up.
             scene.world.runFor(crash == 5 ? 70_000 : 0);
         }
-        restartAll(scene, 0);
+        restartAll(scene, 0, 0);
         return given;
     }
 
@@ -151,9 +156,10 @@ class LeaseTest {
         scene.await(dropped);
     }
 
-    private static void restartAll(Scene scene, long taskMicros) {
+    private static void restartAll(Scene scene, long taskMicros, long forkWaitMicros) {
         for (Host host : scene.fleet.hosts()) {
             host.machine().setCpuTaskMicros(taskMicros);
+            host.machine().setBackgroundWaitMicros(forkWaitMicros);
             host.machine().cutPower();
         }
         scene.world.runFor(3000);
