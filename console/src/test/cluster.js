@@ -38,6 +38,10 @@ export class TestCluster {
     indexes.forEach((index) => process.kill(this.nodes[index].pid, name));
   }
 
+  async get(path) {
+    return (await fetch(this.nodes[0].url + path)).json();
+  }
+
   sql(statements) {
     return this.#post("/v1/sql", "text/plain", statements);
   }

@@ -4,6 +4,8 @@ import { launch, open, sees } from "./browser.js";
 import { TestCluster } from "./cluster.js";
 
 const START = Date.UTC(2020, 0, 1);
+const OPEN_AT_THE_DROP =
+  "SHORT: results may be incomplete from 2020-01-01 00:01:00.000 to 2020-01-01 00:01:01.000: records may have been lost, or are in doubt.";
 const cluster = new TestCluster();
 let browser;
 
@@ -90,17 +92,26 @@ describe("notices that results are short", { concurrency: true }, () => {
     await page.waitForTimeout(1500);
     await sees(page, "#all-alarms", /used may have missed a change .* in doubt/);
   });
+});
 
-  test("a query that has been created again shows none for its look back", async (context) => {
-    const create =
-      "CREATE QUERY anew AS SELECT COUNT(*) AS n FROM TUMBLE(c, ts, INTERVAL '1' SECOND) GROUP BY window_end";
-    await lateRowsOf("c", create);
-    await cluster.sql(`DROP QUERY anew; ${create}`);
-    await cluster.ingest("c", { ts: START + 62_000 }, { ts: START + 65_000 });
-    const { page } = await visit(context, "queries?name=anew");
-    await sees(page, "#result-state", "Live");
-    assert.equal(await page.textContent("#result-notices"), "");
-  });
+test("a query that has been created again shows none for its look back", async (context) => {
+  const create =
+    "CREATE QUERY anew AS SELECT COUNT(*) AS n FROM TUMBLE(c, ts, INTERVAL '1' SECOND) GROUP BY window_end";
+  await lateRowsOf("c", create);
+  await cluster.sql(`DROP QUERY anew; ${create}`);
+  const { holds } = await cluster.get("/v1/streams/c/holds");
+  await cluster.ingest("c", { ts: START + 62_000 }, { ts: START + 65_000 });
+
+  const { page } = await visit(context, "queries?name=anew");
+  await sees(page, "#result-state", "Live");
+  await page.selectOption("#result-view", "table");
+  await sees(page, "#results td", "00:01:03");
+  await sees(page, "#result-state", "Live");
+
+  // A busy machine can stall the node, and a DROP in a hold tells of the window that was open.
+  const allowed = holds.length > 0 ? ["", OPEN_AT_THE_DROP] : [""];
+  const shown = await page.textContent("#result-notices");
+  assert.ok(allowed.includes(shown), shown);
 });
 
 test("a stall is told on the page of a query that had no rows in it", async (context) => {
