@@ -139,6 +139,12 @@ final class AlarmRig {
         return this;
     }
 
+    /** The records that were accepted in this stretch are lost. */
+    AlarmRig lose(long from, long to) {
+        shard.markLoss(0, new Gap(START + from, START + to));
+        return this;
+    }
+
     /** The watermark did not wait for the rows that were held up through this spell. */
     AlarmRig markSpell(long from, long until) {
         spells.add(new Holds.Hold(START + from, START + until));

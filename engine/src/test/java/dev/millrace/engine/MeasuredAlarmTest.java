@@ -135,6 +135,39 @@ class MeasuredAlarmTest {
     }
 
     @Test
+    void aLossInSuchASpellIsNotToldAgain() {
+        List<Gap> inOrder = List.of(new Gap(1500, 7399), new Gap(7399, 7400), new Gap(7400, 8000), new Gap(8000, 9000));
+
+        assertThat(withALostEndInASpell().advanceTo(10_000).lost()).isEqualTo(inOrder);
+        assertThat(withALostEndInASpell().restartAt(7700).advanceTo(10_000).lost())
+                .isEqualTo(inOrder);
+    }
+
+    @Test
+    void aLossThatSpansASecondOfSuchASpellIsPartedThere() {
+        AlarmRig rig = new AlarmRig(LIVE, BAND).markSpell(1500, 3000).lose(1800, 2200);
+
+        assertThat(rig.advanceTo(5000).lost())
+                .containsExactly(
+                        new Gap(1800, 1999),
+                        new Gap(1999, 2000),
+                        new Gap(2000, 2199),
+                        new Gap(2199, 2200),
+                        new Gap(2200, 3000));
+    }
+
+    @Test
+    void whatAnOlderReleaseToldOfSuchALossStaysTheSame() {
+        AlarmRig rig = withALostEndInASpell().begin(Edition.EIGHTH, 20_000);
+
+        assertThat(rig.advanceTo(10_000).lost()).contains(new Gap(1500, 8000));
+    }
+
+    private static AlarmRig withALostEndInASpell() {
+        return new AlarmRig(LIVE, BAND).gap(1500, 7400).markSpell(1500, 9000).lose(1500, 7400);
+    }
+
+    @Test
     void aDelayMarksAnAlarmByArrivalAndHoldsNothingBack() {
         AlarmRig rig = new AlarmRig(
                         LIVE, "ON TUMBLE(s, accepted_at, INTERVAL '10' SECOND) PER k RAISE WHEN COUNT(*) < 1")

@@ -25,7 +25,8 @@ final class AlarmOutput {
         if (alarm.blindness != null) {
             tellIfBlind(alarm.query, alarm.blindness, end, changes);
         } else if (changes.tellsOfLoss()) {
-            tellOfLoss(alarm.query, alarm.query.grid.startOf(end), end);
+            tellEarlierLosses(alarm.query, end);
+            results.addLoss(alarm.query, alarm.query.grid.startOf(end), end);
         }
     }
 
@@ -64,15 +65,15 @@ final class AlarmOutput {
     private void tellIfBlind(StandingQuery query, Blindness blindness, long end, Changes changes) {
         boolean isBlind = changes.count() == 0 && blindness.tellsOfLossAt(end);
         if (isBlind || changes.tellsOfLoss()) {
-            tellOfLoss(query, isBlind ? blindness.lossStart(end) : query.grid.startOf(end), end);
+            tellEarlierLosses(query, end);
+            results.addLoss(query, isBlind ? blindness.lossStart(end) : query.grid.startOf(end), end);
         }
         blindness.onResult(end, changes.count() > 0 || isBlind || changes.tellsOfLoss());
     }
 
-    private void tellOfLoss(StandingQuery query, long start, long end) {
+    private void tellEarlierLosses(StandingQuery query, long end) {
         if (results.losses.touches(query, end)) {
             results.losses.passTo(query, end);
         }
-        results.addLoss(query, start, end);
     }
 }

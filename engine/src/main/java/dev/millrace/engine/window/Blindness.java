@@ -70,6 +70,13 @@ final class Blindness {
         }
     }
 
+    /** Lost records are told of too, and no line may cover another. */
+    void onLossTold(long end) {
+        if (rules.appliesToClose(Edition.EIGHTH, end)) {
+            toldThrough = Math.max(toldThrough, end);
+        }
+    }
+
     /** Whether what is raised at this time may still lack something that the alarm missed. */
     boolean lingersAt(long time) {
         return isBlindAt(time) || (blindAt > 0 && time < blindAt + REMEMBERED_MS);

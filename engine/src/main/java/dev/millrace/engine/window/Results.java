@@ -110,6 +110,9 @@ final class Results {
     void addLoss(StandingQuery query, long start, long end, long listedAt) {
         new WindowNote(start, end, true).write(rows());
         list(query, listedAt, 0);
+        if (query.alarm != null && query.alarm.blindness != null) {
+            query.alarm.blindness.onLossTold(end);
+        }
     }
 
     /** The query gives no window that ends after this. */
