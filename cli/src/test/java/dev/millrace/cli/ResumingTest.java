@@ -27,6 +27,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -304,9 +305,14 @@ class ResumingTest {
             client.producer(name + "_past")
                     .append(catchesUp ? cursor - 120_000 : 1_600_000_020_000L)
                     .join();
-            client.producer(name + "_past")
-                    .append(catchesUp ? cursor + 500 : 1_600_000_080_000L)
-                    .join();
+            long last = catchesUp ? cursor + 500 : 1_600_000_080_000L;
+            client.producer(name + "_past").append(last).join();
+            // If the node has stalled, a hold keeps the watermark behind a row that has been acknowledged.
+            while (Objects.requireNonNull(client.describe(name + "_past").onTime())
+                            .from()
+                    < last) {
+                Thread.sleep(100);
+            }
             client.sql("DROP QUERY " + name);
             return "--after=" + cursor;
         }
