@@ -34,6 +34,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tokens, owners and the audit record on three nodes. A token's secret is its name. */
 class AccessTest {
@@ -207,12 +209,7 @@ class AccessTest {
     @Test
     void revokingEndsSubscriptionsAndOpenSessions() {
         Session ana = user("ana", Role.READ);
-        List<ResultLine> lines = new ArrayList<>();
-        scene.await(ana.subscribe(List.of(new Cursor("q", 0L)), (more, sent) -> {
-                    lines.addAll(more);
-                    sent.run();
-                }))
-                .start();
+        List<ResultLine> lines = subscribe(ana);
         scene.await(admit(0, FIRST).revokeToken("ana"));
         scene.await(scene.ingest(0, 7, 1));
         scene.world.runFor(1000);
@@ -222,6 +219,41 @@ class AccessTest {
         assertRefused(ana.status(), ErrorCode.UNAUTHENTICATED);
         assertRefused(gates.get(1).admit("ana"), ErrorCode.UNAUTHENTICATED);
         assertRefused(admit(0, FIRST).createToken(token("ana", "ana", Role.READ)), ErrorCode.NAME_IN_USE);
+    }
+
+    /** In the second case it wakes to ticks from before the revocation. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 300})
+    void aNodeThatStoodStillAndIsCutOffGivesARevokedTokenNothing(int linkedForMs) {
+        List<ResultLine> lines = subscribe(user("ana", Role.READ));
+        scene.world.runFor(500);
+        scene.machine(2).pause();
+        scene.world.runFor(linkedForMs);
+        scene.world.network().isolate(scene.machine(2).address());
+        scene.world.runFor(3000);
+        scene.await(admit(0, FIRST).revokeToken("ana"));
+        scene.world.runFor(2000);
+        lines.clear();
+        scene.machine(2).resume();
+        scene.world.runFor(2200);
+
+        assertThat(lines).singleElement().isInstanceOf(ResultLine.Failed.class);
+    }
+
+    @Test
+    void aGoodTokenKeepsItsSubscriptionWhileItsNodeStandsStill() {
+        List<ResultLine> lines = subscribe(user("ana", Role.READ));
+        scene.world.runFor(500);
+        scene.await(scene.ingest(0, 7, 1));
+        scene.world.machines().forEach(machine -> machine.pause());
+        scene.world.runFor(3000);
+        scene.world.machines().forEach(machine -> machine.resume());
+        scene.world.runFor(3000);
+        scene.await(scene.ingest(0, 8, 1));
+        scene.world.runFor(1000);
+
+        assertThat(lines).noneMatch(ResultLine.Failed.class::isInstance);
+        assertThat(lines).filteredOn(ResultLine.Window.class::isInstance).hasSize(2);
     }
 
     @Test
@@ -259,6 +291,7 @@ class AccessTest {
     @Test
     void ticksThatComeLateDoNotKeepARevokedTokenAlive() {
         Session ana = user("ana", Role.READ);
+        List<ResultLine> lines = subscribe(ana);
         String late = scene.machine(2).address();
         for (int delayMs = 500; delayMs <= 6000; delayMs += 500) {
             scene.world.network().setSlowLinks((from, to) -> to.equals(late), delayMs);
@@ -268,6 +301,7 @@ class AccessTest {
         scene.world.runFor(2100);
 
         assertRefused(ana.stream("s"), ErrorCode.UNAVAILABLE);
+        assertThat(lines).last().isInstanceOf(ResultLine.Failed.class);
     }
 
     @Test
@@ -589,6 +623,17 @@ class AccessTest {
     private Session user(String name, Role role) {
         scene.await(admit(0, FIRST).createToken(token(name, name, role)));
         return admit(2, name);
+    }
+
+    /** The list gains the lines as they come. */
+    private List<ResultLine> subscribe(Session session) {
+        List<ResultLine> lines = new ArrayList<>();
+        scene.await(session.subscribe(List.of(new Cursor("q", 0L)), (more, sent) -> {
+                    lines.addAll(more);
+                    sent.run();
+                }))
+                .start();
+        return lines;
     }
 
     /** By a new gate, since the node may have started again. */

@@ -3,6 +3,7 @@ package dev.millrace.cluster.access;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.delivery.Subscriber;
 import dev.millrace.cluster.delivery.Subscription;
+import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import java.util.List;
 import java.util.Objects;
@@ -28,6 +29,17 @@ final class RevocableSubscriber implements Subscriber {
     @Override
     public boolean holdsLinesUp() {
         return subscriber.holdsLinesUp();
+    }
+
+    @Override
+    public boolean isInDoubt() {
+        try {
+            pass.checkNotRevoked();
+            pass.checkCurrent();
+            return false;
+        } catch (MillraceException refusal) {
+            return refusal.code() == ErrorCode.UNAVAILABLE;
+        }
     }
 
     @Override

@@ -5,6 +5,7 @@ import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.Timings;
+import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.wire.Bytes;
 import java.util.ArrayDeque;
@@ -25,6 +26,7 @@ final class LineOutbox {
     /** So much is worth a write of its own. */
     private static final long MOST_GATHERED_BYTES = 32 << 10;
 
+    private static final long DOUBT_STEP_MS = 50;
     private static final long BYTES_PER_LINE = 64;
     private static final int LARGEST_PIECE_BYTES = 512 << 10;
 
@@ -65,7 +67,7 @@ final class LineOutbox {
     private final @Nullable Gathering gathering;
     private final RowSource rows;
     private final Runnable onSent;
-    private final Consumer<MillraceException> onBug;
+    private final Consumer<MillraceException> abort;
 
     /** The lines before the first stub. */
     private List<ResultLine> ready = new ArrayList<>();
@@ -80,6 +82,7 @@ final class LineOutbox {
     private long lineBytes;
     private long pieceBytes;
     private long unaskedBytes;
+    private long doubtedMs;
     private boolean isGathering;
     private boolean isHandingOver;
     private boolean closed;
@@ -91,7 +94,7 @@ final class LineOutbox {
             Gathering gathering,
             RowSource rows,
             Runnable onSent,
-            Consumer<MillraceException> onBug) {
+            Consumer<MillraceException> abort) {
         this.subscriber = subscriber;
         loop = environment.loop().ahead();
         clock = environment.clock();
@@ -101,7 +104,7 @@ final class LineOutbox {
         this.gathering = subscriber.isUser() ? gathering : null;
         this.rows = rows;
         this.onSent = onSent;
-        this.onBug = onBug;
+        this.abort = abort;
     }
 
     void add(ResultLine line) {
@@ -240,7 +243,7 @@ final class LineOutbox {
         if (!isHandingOver && !ready.isEmpty()) {
             isHandingOver = true;
             // What one of the node's own subscribers throws may have left more than the subscription half done.
-            loop.execute(subscriber.isUser() ? () -> loop.contain(this::handOver, onBug) : this::handOver);
+            loop.execute(subscriber.isUser() ? () -> loop.contain(this::handOver, abort) : this::handOver);
         }
     }
 
@@ -249,6 +252,14 @@ final class LineOutbox {
         if (ready.isEmpty()) {
             return;
         }
+        if (subscriber.isInDoubt()) {
+            if (!closed) {
+                awaitEndOfDoubt();
+                return;
+            }
+            ready.removeIf(line -> !(line instanceof ResultLine.Failed));
+        }
+        doubtedMs = 0;
         List<ResultLine> batch = ready;
         ready = new ArrayList<>();
         unsent.add(new Handover(clock.steadyMs(), readyLineBytes, readyPieceBytes));
@@ -270,6 +281,19 @@ final class LineOutbox {
         });
     }
 
+    /** It goes by steps, so that a pause of this node's own does not count. */
+    private void awaitEndOfDoubt() {
+        if (doubtedMs >= Delivery.CUT_OFF_MS) {
+            abort.accept(new MillraceException(
+                    ErrorCode.UNAVAILABLE,
+                    "this node cannot tell whether the token is still good; resume on another node"));
+            return;
+        }
+        doubtedMs += DOUBT_STEP_MS;
+        isHandingOver = true;
+        loop.schedule(DOUBT_STEP_MS, () -> loop.contain(this::handOver, abort));
+    }
+
     /** Deliveries leave in order, so this is the oldest. */
     private void sent() {
         Handover oldest = unsent.remove();
@@ -278,8 +302,8 @@ final class LineOutbox {
             pieceBytes -= oldest.pieceBytes();
             allowance.hold(-oldest.lineBytes() - oldest.pieceBytes());
             allowance.onSent(oldest.lineBytes() + oldest.pieceBytes());
-            loop.contain(this::fetch, onBug);
-            loop.contain(onSent, onBug);
+            loop.contain(this::fetch, abort);
+            loop.contain(onSent, abort);
         }
     }
 }

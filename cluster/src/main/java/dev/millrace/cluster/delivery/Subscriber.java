@@ -12,6 +12,11 @@ public interface Subscriber {
         return true;
     }
 
+    /** Whether its leave to read may have been withdrawn without this node knowing. Its lines then wait. */
+    default boolean isInDoubt() {
+        return false;
+    }
+
     /** The limits on subscriptions are for users. The node's own are bounded by the limits on what they serve. */
     default boolean isUser() {
         return true;
