@@ -86,6 +86,11 @@ public final class Node implements Backend {
         environment.loop().execute(() -> parts.log.holdUps().onPortClosed(producersLeft));
     }
 
+    /** Completes once another voter has taken over, if this one leads and another can. Safe from any thread. */
+    public CompletableFuture<Void> handOverLead() {
+        return onLoop(done -> LeadershipTransfer.begin(environment, parts.consensus, () -> done.complete(null)));
+    }
+
     /** Completes when this node can be stopped with no election to follow, and no needless mark. Safe from any thread. */
     public CompletableFuture<Void> prepareToStop() {
         return onLoop(ready -> LeadershipTransfer.begin(

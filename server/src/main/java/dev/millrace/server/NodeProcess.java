@@ -91,13 +91,20 @@ public final class NodeProcess {
     }
 
     private static void prepareToStop(RunningNode running, Node node) {
-        // This comes first, since a closed port keeps rows out.
-        running.finishPosts().join();
+        CompletableFuture<?> posts = running.finishPosts();
+        if (!posts.isDone()) {
+            // A receiver may take long. All that can goes first, but a closed port would keep rows out meanwhile.
+            running.sendSubscribersAway();
+            awaitBriefly(node.handOverLead());
+            posts.join();
+        }
         node.onPortClosed();
         running.sendClientsAway(LAST_REPLIES_MS);
-        node.prepareToStop()
-                .completeOnTimeout(null, STOP_WITHIN_MS, TimeUnit.MILLISECONDS)
-                .join();
+        awaitBriefly(node.prepareToStop());
+    }
+
+    private static void awaitBriefly(CompletableFuture<Void> step) {
+        step.completeOnTimeout(null, STOP_WITHIN_MS, TimeUnit.MILLISECONDS).join();
     }
 
     /** The first failure is the cause, so any others wait here for the end. */

@@ -122,6 +122,11 @@ public final class RunningNode implements AutoCloseable {
         return node;
     }
 
+    /** See {@link HttpServer#sendSubscribersAway}. */
+    void sendSubscribersAway() {
+        http.sendSubscribersAway();
+    }
+
     /** See {@link HttpServer#sendClientsAway}. */
     void sendClientsAway(long lastRepliesMs) {
         http.sendClientsAway(lastRepliesMs);

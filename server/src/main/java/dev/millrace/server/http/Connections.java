@@ -33,6 +33,9 @@ final class Connections {
     /** Another: the node is about to stop. */
     static final Object STOP = new Object();
 
+    /** Another: a connection that carries a subscription is to close. */
+    static final Object UNSUBSCRIBE = new Object();
+
     private final boolean needsTokens;
     private final int limit;
 
@@ -42,6 +45,11 @@ final class Connections {
     private final Map<Channel, Session> known = new HashMap<>();
     private final Set<Channel> all = new HashSet<>();
     private final Map<String, Integer> countsByUser = new HashMap<>();
+
+    /** Those that have had a subscription, which may have ended. */
+    private final Set<Channel> subscribers = new HashSet<>();
+
+    private boolean refusesSubscribers;
 
     Connections(boolean needsTokens, int limit) {
         this.needsTokens = needsTokens;
@@ -72,6 +80,22 @@ final class Connections {
         if (session.caller().isNamed() && isStranger(channel)) {
             charge(channel, session);
         }
+    }
+
+    /** Throws if the node is stopping. */
+    synchronized void noteSubscriber(Channel channel) {
+        if (refusesSubscribers) {
+            throw new MillraceException(ErrorCode.UNAVAILABLE, "this node is stopping; resume on another node");
+        }
+        if (all.contains(channel)) {
+            subscribers.add(channel);
+        }
+    }
+
+    /** Gives those that came before. */
+    synchronized List<Channel> refuseSubscribers() {
+        refusesSubscribers = true;
+        return List.copyOf(subscribers);
     }
 
     boolean isStranger(Channel channel) {
@@ -120,6 +144,7 @@ final class Connections {
 
     private synchronized void forget(Channel channel) {
         all.remove(channel);
+        subscribers.remove(channel);
         strangers.remove(channel);
         discharge(channel);
     }

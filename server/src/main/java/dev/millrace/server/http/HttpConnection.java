@@ -134,6 +134,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         } else if (event.equals(Connections.STOP)) {
             stopReceiving(unfinished("this node is stopping"));
             proceed();
+        } else if (event.equals(Connections.UNSUBSCRIBE)) {
+            if (replies.all().stream().anyMatch(exchange -> exchange.reply() instanceof SubscriptionReply)) {
+                channel.close();
+            }
         } else if (event.equals(Connections.REVOCATION)) {
             onRevocation();
         }
@@ -314,9 +318,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         exchange.answer(reply);
         try {
             replies.checkRoomFor(reply);
-        } catch (MillraceException noRoom) {
+            if (reply instanceof SubscriptionReply) {
+                site.connections().noteSubscriber(channel);
+            }
+        } catch (MillraceException refusal) {
             exchange.abandon();
-            exchange.answer(Reply.error(noRoom));
+            exchange.answer(Reply.error(refusal));
         }
     }
 

@@ -13,10 +13,12 @@ import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The HTTP listener. It binds first and serves later, so that a port in use is found before the node touches its data. */
@@ -61,6 +63,12 @@ public final class HttpServer {
         Sockets.startAccepting(listener);
     }
 
+    /** Takes no more subscriptions, and cuts off those that it has in turn. Other requests go on. */
+    public void sendSubscribersAway() {
+        List<Channel> subscribers = Objects.requireNonNull(site).connections().refuseSubscribers();
+        dismissInTurn(subscribers, channel -> channel.pipeline().fireUserEventTriggered(Connections.UNSUBSCRIBE));
+    }
+
     /**
      * Takes no more requests, and returns once every client has gone. Records that are under way get so long to be answered. Subscribers are then cut off in turn, since all at
      * once would swamp the nodes that they move to.
@@ -80,11 +88,16 @@ public final class HttpServer {
                 waitedMs += DISMISSAL_GAP_MS) {
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(DISMISSAL_GAP_MS));
         }
+        dismissInTurn(connections.all(), Channel::close);
+    }
+
+    private static void dismissInTurn(List<Channel> channels, Consumer<Channel> dismiss) {
         long endNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(ALL_DISMISSED_MS);
-        for (Channel channel : connections.all()) {
+        int left = channels.size();
+        for (Channel channel : channels) {
+            long shareNanos = (endNanos - System.nanoTime()) / left--;
             if (channel.isOpen()) {
-                long shareNanos = (endNanos - System.nanoTime()) / Math.max(1, connections.count());
-                channel.close();
+                dismiss.accept(channel);
                 LockSupport.parkNanos(Math.min(shareNanos, TimeUnit.MILLISECONDS.toNanos(DISMISSAL_GAP_MS)));
             }
         }

@@ -89,6 +89,24 @@ class StreamingTest extends HttpFixture {
     }
 
     @Test
+    void oneThatWaitsForAReceiverSendsOnlyItsSubscribersAway() throws Exception {
+        subscribe("{'queries':[{'name':'q'}]}").subscriber().deliver(List.of(CUT_OFF), () -> {});
+        client.readChunks();
+        RawClient subscriber = connect();
+        subscriber.request(SUBSCRIBE, json("{'queries':[{'name':'q'}]}")).read();
+        FakeNode.Feed open = node.feeds.take();
+
+        server.sendSubscribersAway();
+        assertThat(subscriber.wasClosedByServer()).isTrue();
+        open.cancelled().await();
+        assertError(connect().request(SUBSCRIBE, json("{'queries':[{'name':'q'}]}")), 503, "stopping");
+        node.feeds.take().cancelled().await();
+        client.request(INGEST, "k", CSV);
+        node.ingests.take().ack().complete(ACK);
+        assertThat(client.read().status()).isEqualTo(200);
+    }
+
+    @Test
     void aHugeWindowCountsAsSentOnlyOnceTheClientReadsIt() throws Exception {
         serve(HttpLimits.within(new MemoryAccount(8L << 30)));
         FakeNode.Feed feed = subscribe("{'queries':[{'name':'q'}]}");
