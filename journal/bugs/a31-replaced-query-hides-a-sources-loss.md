@@ -9,7 +9,7 @@
 
 **Fix.** A source's loss is also told for the name's earlier lives that ended during it. Not to cut the notice at the new life's start was simpler, but that life may read another stream, or be on another clock.
 
-**What is left** is [the sink of a name that has no query by then](a36-dropped-querys-sink-misses-a-loss.md).
+[The sink of a name that has no query by then](a36-dropped-querys-sink-misses-a-loss.md) was mended later.
 
 **Cost.** Such a loss has a line for each life whose stretch differs.
 

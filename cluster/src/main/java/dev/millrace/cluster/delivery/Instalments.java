@@ -1,6 +1,7 @@
 package dev.millrace.cluster.delivery;
 
 import dev.millrace.cluster.runtime.Environment;
+import java.util.function.BooleanSupplier;
 
 /** Work for each name of a subscription, spread over turns of the loop. Done in one, the widest would keep ticks out for seconds. */
 final class Instalments {
@@ -28,9 +29,26 @@ final class Instalments {
         if (to == names) {
             then.run();
         } else {
-            // A tick takes several turns, so the loop is left alone for as long as it was held.
-            long pauseMs = 1 + environment.clock().steadyMs() - beganMs;
-            environment.loop().schedule(pauseMs, () -> runFrom(to, names, work, then));
+            afterPause(beganMs, () -> runFrom(to, names, work, then));
         }
+    }
+
+    /** For work that measures its own steps, and says when it is done. The first is on a later turn. */
+    void finish(BooleanSupplier step, Runnable then) {
+        afterPause(environment.clock().steadyMs(), () -> repeat(step, then));
+    }
+
+    private void repeat(BooleanSupplier step, Runnable then) {
+        long beganMs = environment.clock().steadyMs();
+        if (step.getAsBoolean()) {
+            then.run();
+        } else {
+            afterPause(beganMs, () -> repeat(step, then));
+        }
+    }
+
+    /** A tick takes several turns, so the loop is left alone for as long as it was held. */
+    private void afterPause(long beganMs, Runnable next) {
+        environment.loop().schedule(1 + environment.clock().steadyMs() - beganMs, next);
     }
 }

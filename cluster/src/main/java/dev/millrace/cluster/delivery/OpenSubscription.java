@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
 
 /** One subscription: its names, the legs that bring their windows, and its progress. */
@@ -106,7 +107,11 @@ final class OpenSubscription implements Subscription {
                 outbox.add(progress.opening());
             }
             sendGoingOn(awaited.followedAgain());
-            all.instalments().run(tracks.size(), (from, to) -> contain(() -> begin(from, to)), () -> {});
+            if (!isForUser || streamNotices.catchUp()) {
+                beginAll();
+            } else {
+                all.instalments().finish(this::catchesUp, this::beginAll);
+            }
         });
     }
 
@@ -372,6 +377,16 @@ final class OpenSubscription implements Subscription {
         lateNotices.releasePosition();
         // The empty windows of a lost end are told later than their own places.
         send(progress.reach(view.losses().outsideLostEnds(through), latestEnd));
+    }
+
+    private boolean catchesUp() {
+        AtomicBoolean hasMore = new AtomicBoolean();
+        contain(() -> hasMore.set(!closed && !streamNotices.catchUp()));
+        return !hasMore.get();
+    }
+
+    private void beginAll() {
+        all.instalments().run(tracks.size(), (from, to) -> contain(() -> begin(from, to)), () -> {});
     }
 
     private void begin(int from, int to) {

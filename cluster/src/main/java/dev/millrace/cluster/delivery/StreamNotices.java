@@ -3,24 +3,27 @@ package dev.millrace.cluster.delivery;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Lives;
+import dev.millrace.cluster.view.PlanFacts;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.SourceReaders;
 import dev.millrace.cluster.view.Spread;
-import dev.millrace.cluster.view.WindowClock;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.WindowGrid;
 import dev.millrace.records.Notice;
-import dev.millrace.records.Watermark;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +34,11 @@ import org.jspecify.annotations.Nullable;
 final class StreamNotices {
     /** In a zone, a window may be longer than its size, but not by this factor. */
     private static final int LONGEST_IN_SIZES = 3;
+
+    /** The unit is to weigh one stretch for one life. */
+    private static final long WORK_A_TURN = 100_000;
+
+    private static final long WORK_OF_A_PLAN = 20;
 
     /** One life of a name. */
     private static final class Audience {
@@ -43,6 +51,11 @@ final class StreamNotices {
             this.track = track;
             this.life = life;
             after = Math.max(track.clientAfter(), life.givesEndsAfter());
+        }
+
+        /** As {@link PlanFacts#count}. */
+        int factCount() {
+            return firstStart == Long.MIN_VALUE ? 0 : 1;
         }
 
         /** A plan is costly to decode, so its grid is asked last. */
@@ -60,6 +73,17 @@ final class StreamNotices {
 
     private record Told(int streamId, Gap stamps, boolean onward) {}
 
+    /**
+     * One stretch, with the lives that it has yet to be weighed for.
+     *
+     * @param hits asked again in each turn, since the catalog may have changed
+     */
+    private record Telling(
+            Notice.Cause cause,
+            Iterator<Audience> audience,
+            Supplier<Function<QueryInfo, Spread.@Nullable Hit>> hits,
+            List<Map.Entry<Audience, Told>> due) {}
+
     private final ClusterView view;
     private final List<Track> tracks;
     private final Consumer<ResultLine> out;
@@ -76,6 +100,9 @@ final class StreamNotices {
     /** By stream, where the newest loss at a source ends that has been told. */
     private final Map<Integer, Long> lastSourceLosses = new HashMap<>();
 
+    private final Queue<Telling> tellings = new ArrayDeque<>(0);
+    private PlanFacts plans = new PlanFacts();
+    private boolean isCatchingUp;
     private long sourceLossVersion = -1;
     private long lastLossAt;
     private long version = -1;
@@ -95,7 +122,26 @@ final class StreamNotices {
         }
     }
 
+    /**
+     * Does one turn's share of telling a new subscriber of the past, in which there may be hundreds of stretches for each of its names. Until it
+     * has returned true, no line may move a cursor.
+     */
+    boolean catchUp() {
+        if (!isCatchingUp) {
+            findWhatIsDue();
+        }
+        isCatchingUp = !work(WORK_A_TURN);
+        return !isCatchingUp;
+    }
+
     void tellWhatIsDue() {
+        if (!isCatchingUp) {
+            findWhatIsDue();
+            work(Long.MAX_VALUE);
+        }
+    }
+
+    private void findWhatIsDue() {
         if (!newcomers.isEmpty()) {
             tellNewcomers();
         }
@@ -106,10 +152,6 @@ final class StreamNotices {
         if (sourceLossVersion != view.sourceLosses().version()) {
             sourceLossVersion = view.sourceLosses().version();
             tellNewSourceLosses();
-        }
-        if (!passed.isEmpty()) {
-            passed.forEach((cause, last) -> send(cause, last.entrySet()));
-            passed.clear();
         }
     }
 
@@ -148,12 +190,17 @@ final class StreamNotices {
     }
 
     private void tellSourceLosses(List<Change.SourceLost> losses, List<Audience> leftBehind, List<Audience> audience) {
-        SourceReaders readers = new SourceReaders(view.catalog());
         for (Change.SourceLost loss : joiningOverlaps(losses)) {
-            Stream<Audience> endedDuring = leftBehind.stream()
+            List<Audience> endedDuring = leftBehind.stream()
                     .filter(each -> loss.span().from() < each.life.endsAt()
-                            && each.life.endsAt() < loss.span().to());
-            tellSourceLoss(loss, Stream.concat(endedDuring, audience.stream()).toList(), readers);
+                            && each.life.endsAt() < loss.span().to())
+                    .toList();
+            tellSourceLoss(
+                    loss,
+                    endedDuring.isEmpty()
+                            ? audience
+                            : Stream.concat(endedDuring.stream(), audience.stream())
+                                    .toList());
         }
     }
 
@@ -179,29 +226,8 @@ final class StreamNotices {
         return loss.span().to() <= lastSourceLosses.getOrDefault(loss.streamId(), 0L);
     }
 
-    private void tellSourceLoss(Change.SourceLost loss, List<Audience> audience, SourceReaders readers) {
-        Spread spread = new Spread(view, query -> lackedBy(query, loss, readers));
-        boolean isOfTable = view.catalog().stream(loss.streamId()).schema().isTable();
-        tell(Notice.Cause.LOST, audience, life -> {
-            Spread.Hit hit = spread.in(life);
-            // A table keeps a key's old row until that key changes again.
-            return hit != null && isOfTable
-                    ? new Spread.Hit(loss.streamId(), hit.stamps(), hit.isWindowed(), true)
-                    : hit;
-        });
-    }
-
-    private @Nullable Gap lackedBy(QueryInfo query, Change.SourceLost loss, SourceReaders readers) {
-        Gap lost = loss.span();
-        if (readers.wouldHaveRead(query, loss)) {
-            return stampsOf(query, lost);
-        }
-        return query.registration().streamId() == loss.streamId()
-                        && view.catalog().isReader(query)
-                        && lost.to() > query.givesEndsAfter()
-                        && query.registration().doubt().hidesResults()
-                ? lost
-                : null;
+    private void tellSourceLoss(Change.SourceLost loss, List<Audience> audience) {
+        tell(Notice.Cause.LOST, audience, () -> new SourceReaders(view, plans).hitsOf(loss));
     }
 
     private List<Audience> everyone() {
@@ -254,59 +280,83 @@ final class StreamNotices {
 
     /** On measured time, each row that a stall made late has a notice of its own. And with no windows, a delayed row is only given later. */
     private void tellDelay(int streamId, Gap span, List<Audience> audience) {
+        tell(Notice.Cause.DELAYED, audience, () -> hitsOfDelay(streamId, span));
+    }
+
+    private Function<QueryInfo, Spread.@Nullable Hit> hitsOfDelay(int streamId, Gap span) {
         Spread spread = new Spread(
                 view,
+                plans,
                 query -> query.registration().streamId() == streamId
                                 && query.measured() == null
                                 && Lives.ranIn(query, span)
                         ? span
                         : null);
-        tell(Notice.Cause.DELAYED, audience, life -> {
+        return life -> {
             Spread.Hit hit = spread.in(life);
             return hit != null && hit.isWindowed() ? hit : null;
-        });
+        };
     }
 
     /** When one shard goes on without some batches, only it knows when they were accepted. It tells its own queries exactly, but not what reaches onward. */
     private void tellLoss(Change.LossNamed loss, List<Audience> audience) {
+        tell(Notice.Cause.LOST, audience, () -> hitsOfLoss(loss));
+    }
+
+    private Function<QueryInfo, Spread.@Nullable Hit> hitsOfLoss(Change.LossNamed loss) {
         ShardId shard = loss.shard();
         Gap accepted = view.shortfalls().acceptedIn(loss);
-        Spread spread =
-                new Spread(view, query -> view.shortfalls().lacks(query, loss) ? stampsOf(query, accepted) : null);
-        tell(
-                Notice.Cause.LOST,
-                audience,
-                life -> shard == null || life.registration().doubt().isOnward() ? spread.in(life) : spread.under(life));
+        Spread spread = new Spread(
+                view,
+                plans,
+                query ->
+                        view.shortfalls().lacks(query, loss) ? view.shortfalls().stampsOf(query, accepted) : null);
+        return life -> shard == null || plans.doubtOf(life).isOnward() ? spread.in(life) : spread.under(life);
     }
 
-    /** Those that a row which was accepted then, and was not late, could have had. */
-    private Gap stampsOf(QueryInfo query, Gap accepted) {
-        Watermark rule =
-                view.catalog().stream(query.registration().streamId()).schema().watermark();
-        WindowClock clock = query.clock();
-        return query.measured() == null || rule == null
-                ? accepted
-                : new Gap(
-                        Math.max(view.shortfalls().endAtLoss(clock, accepted.from()), query.completeFrom()),
-                        accepted.to() + (view.catalog().isReader(query) ? 0 : rule.maxAheadMs()));
+    private void tell(
+            Notice.Cause cause, List<Audience> audience, Supplier<Function<QueryInfo, Spread.@Nullable Hit>> hits) {
+        tellings.add(new Telling(cause, audience.iterator(), hits, new ArrayList<>()));
     }
 
-    private void tell(Notice.Cause cause, List<Audience> audience, Function<QueryInfo, Spread.@Nullable Hit> hits) {
-        List<Map.Entry<Audience, Told>> due = new ArrayList<>();
-        for (Audience each : audience) {
-            Spread.Hit hit = hits.apply(each.life);
-            if (hit == null || hit.stamps().from() >= each.life.endsAt()) {
-                continue;
+    /** Returns whether all has been told. */
+    private boolean work(long budget) {
+        long left = budget;
+        for (Telling first = tellings.peek(); first != null; first = tellings.peek()) {
+            Function<QueryInfo, Spread.@Nullable Hit> hits = first.hits.get();
+            while (first.audience.hasNext()) {
+                if (left <= 0) {
+                    return false;
+                }
+                Audience each = first.audience.next();
+                int known = plans.count() + each.factCount();
+                consider(each, hits.apply(each.life), first);
+                left -= 1 + WORK_OF_A_PLAN * (plans.count() + each.factCount() - known);
             }
-            Told told = new Told(hit.streamId(), hit.stamps(), hit.onward());
-            if (each.hasWindowsIn(hit.stamps())) {
-                due.add(Map.entry(each, told));
-            } else if (hit.onward() && each.life.id() >= each.track.life().id()) {
-                passed.computeIfAbsent(cause, none -> new LinkedHashMap<>())
-                        .merge(each, told, (one, other) -> one.stamps.to() > other.stamps.to() ? one : other);
-            }
+            tellings.remove();
+            send(first.cause, first.due);
         }
-        send(cause, due);
+        if (!passed.isEmpty()) {
+            passed.forEach((cause, last) -> send(cause, last.entrySet()));
+            passed.clear();
+        }
+        if (plans.count() > 0) {
+            plans = new PlanFacts();
+        }
+        return true;
+    }
+
+    private void consider(Audience each, Spread.@Nullable Hit hit, Telling telling) {
+        if (hit == null || hit.stamps().from() >= each.life.endsAt()) {
+            return;
+        }
+        Told told = new Told(hit.streamId(), hit.stamps(), hit.onward());
+        if (each.hasWindowsIn(hit.stamps())) {
+            telling.due.add(Map.entry(each, told));
+        } else if (hit.onward() && each.life.id() >= each.track.life().id()) {
+            passed.computeIfAbsent(telling.cause, none -> new LinkedHashMap<>())
+                    .merge(each, told, (one, other) -> one.stamps.to() > other.stamps.to() ? one : other);
+        }
     }
 
     /** One line for each different stretch. */

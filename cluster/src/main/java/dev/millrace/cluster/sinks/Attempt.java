@@ -78,7 +78,7 @@ final class Attempt implements Poster.Owner {
         this.sink = sink;
         movedAt = sink.progress().movedAt();
         position = sink.position().isOver()
-                ? SinkPosition.atStartOf(sink.nextLife(view.catalog()).orElseThrow())
+                ? sink.nextLife(view.catalog()).map(SinkPosition::atStartOf).orElse(sink.position())
                 : sink.position();
         earlier = sink.progress().parcel();
         seal = context.sealOf(sink);
@@ -105,6 +105,8 @@ final class Attempt implements Poster.Owner {
                 last.isOver() ? Lives.forgottenAfter(sink.query(), last.life(), last.after(), view.catalog()) : null;
         if (earlier != null && earlier.windows() == 0) {
             cut();
+        } else if (position.isOver()) {
+            LateLosses.nextFor(sink, view).ifPresentOrElse(this::tellAfterEnd, this::close);
         } else if (forgotten != null) {
             tellOfLoss(forgotten.from(), forgotten.to(), position);
         } else if (life().isEmpty()) {
@@ -153,7 +155,7 @@ final class Attempt implements Poster.Owner {
         Sink now = view.sinks().get(sink.name());
         if (busy || now == null || !isStillFor(now)) {
             return;
-        } else if (position.isOver()) {
+        } else if (position.isOver() && unchecked == null) {
             move(null, this::close);
             return;
         }
@@ -367,6 +369,11 @@ final class Attempt implements Poster.Owner {
         move(
                 ParcelCutter.ofLoss(sink, seal, new Notice(Notice.Cause.LOST, from, end, 0), to, view.time()),
                 this::close);
+    }
+
+    private void tellAfterEnd(ResultLine.StreamNotice loss) {
+        notes = notes.withTelling(List.of(loss.notice()));
+        move(ParcelCutter.ofNotice(sink, seal, loss, position.atLogTime(view.time()), view.time()), this::close);
     }
 
     private Optional<QueryInfo> life() {

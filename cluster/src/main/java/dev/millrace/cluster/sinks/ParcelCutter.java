@@ -94,7 +94,16 @@ final class ParcelCutter {
     /** A parcel that only says that results were deleted before they could be sent. */
     static Parcel ofLoss(Sink sink, Seal seal, Notice loss, SinkPosition to, long time) {
         Body body = Body.of(sink.target().format(), time, seal);
-        String json = body.asideOf(loss, sink.query());
+        return ofAside(body, body.asideOf(loss, sink.query()), to, time);
+    }
+
+    /** A parcel that has only this notice. */
+    static Parcel ofNotice(Sink sink, Seal seal, ResultLine.StreamNotice line, SinkPosition to, long time) {
+        Body body = Body.of(sink.target().format(), time, seal);
+        return ofAside(body, body.asideOf(line, sink.query()).orElseThrow(), to, time);
+    }
+
+    private static Parcel ofAside(Body body, String json, SinkPosition to, long time) {
         body.addAside(json);
         Bytes bytes = body.finish();
         return new Parcel(

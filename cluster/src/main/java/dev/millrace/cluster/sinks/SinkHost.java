@@ -221,12 +221,28 @@ public final class SinkHost implements Ticks.Listener {
         Sink.Failure failure = sink.failure();
         Parcel earlier = sink.progress().parcel();
         return !sink.paused()
-                && sink.obstacle(context.view().catalog()).isEmpty()
+                && (sink.obstacle(context.view().catalog()).isEmpty() || owesLateLoss(sink))
                 && (failure == null || context.view().time() - failure.lastAt() >= retryAfterMs(failure.count()))
                 && (earlier == null
                         || earlier.length() <= 3 * PostRoom.ASSURED_BYTES
                         || !context.memory().isFull()
                         || takesTurnPastRoom(sink));
+    }
+
+    /** For a sink that waits. */
+    private boolean owesLateLoss(Sink sink) {
+        Tenure tenure = tenureOf(sink);
+        long version = context.view().sourceLosses().version();
+        long movedAt = sink.progress().movedAt();
+        if (sink.target().lacksSecret() || (tenure.toldLossVersion == version && tenure.toldAtMove == movedAt)) {
+            return false;
+        } else if (sink.progress().parcel() != null
+                || LateLosses.nextFor(sink, context.view()).isPresent()) {
+            return true;
+        }
+        tenure.toldLossVersion = version;
+        tenure.toldAtMove = movedAt;
+        return false;
     }
 
     /** Other sinks' shelves may keep the room full for good. So now and then, the one that has waited longest goes on all the same. */

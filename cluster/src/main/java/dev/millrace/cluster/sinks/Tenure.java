@@ -16,6 +16,11 @@ final class Tenure {
     /** In the log's time. */
     long lastRanAt;
 
+    /** The version of the sources' losses, and the sink's move, at which it last had no {@link LateLosses} to tell. */
+    long toldLossVersion = -1;
+
+    long toldAtMove;
+
     private final PostRoom memory;
     private long chargedBytes;
 

@@ -87,6 +87,18 @@ public final class Shortfalls implements ViewPart {
         return kept == null ? clock.endAt(time, view) : kept.watermark();
     }
 
+    /** Those that a row which was accepted then, and was not late, could have had. */
+    public Gap stampsOf(QueryInfo query, Gap accepted) {
+        Watermark rule =
+                view.catalog().stream(query.registration().streamId()).schema().watermark();
+        WindowClock clock = query.clock();
+        return query.measured() == null || rule == null
+                ? accepted
+                : new Gap(
+                        Math.max(endAtLoss(clock, accepted.from()), query.completeFrom()),
+                        accepted.to() + (view.catalog().isReader(query) ? 0 : rule.maxAheadMs()));
+    }
+
     /** Changes whenever they may have. It is not the same on every node. */
     public long version() {
         return version;

@@ -33,12 +33,12 @@ public final class SourceLosses implements ViewPart {
 
     /** Whether a live query, or one under it, has gone on without such rows. The test is for one state of the catalog. */
     public Predicate<QueryInfo> lackRows(ClusterView view) {
-        SourceReaders readers = new SourceReaders(view.catalog());
+        PlanFacts plans = new PlanFacts();
         Spread spread = new Spread(
                 view,
                 query -> spans.keySet().stream()
                         .map(streamId -> new Change.SourceLost(streamId, lastOf(streamId)))
-                        .filter(loss -> readers.wouldHaveRead(query, loss))
+                        .filter(loss -> SourceReaders.wouldHaveRead(query, loss, view.catalog(), plans))
                         .findFirst()
                         .map(Change.SourceLost::span)
                         .orElse(null));
@@ -47,11 +47,12 @@ public final class SourceLosses implements ViewPart {
 
     /** Whether a query whose results are kept lacks some of this table's changes. */
     public boolean reachKeptResults(int streamId, Catalog catalog) {
-        SourceReaders readers = new SourceReaders(catalog);
+        PlanFacts plans = new PlanFacts();
         return spans.getOrDefault(streamId, List.of()).stream()
                 .reduce(Gap::joinedWith)
                 .map(span -> new Change.SourceLost(streamId, span))
-                .filter(loss -> catalog.queries().stream().anyMatch(query -> readers.wouldHaveRead(query, loss)))
+                .filter(loss -> catalog.queries().stream()
+                        .anyMatch(query -> SourceReaders.wouldHaveRead(query, loss, catalog, plans)))
                 .isPresent();
     }
 

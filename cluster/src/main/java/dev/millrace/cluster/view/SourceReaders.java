@@ -1,21 +1,34 @@
 package dev.millrace.cluster.view;
 
-import dev.millrace.engine.table.Joins;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.Set;
+import dev.millrace.engine.time.Gap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
-/** Finds the queries that lack a source's lost rows. A plan is costly to decode, so it remembers, and is for one state of the catalog. */
+/** Finds the queries that lack a source's lost rows. */
 public final class SourceReaders {
-    private final Catalog catalog;
-    private final Long2ObjectMap<Set<String>> tablesByQuery = new Long2ObjectOpenHashMap<>();
+    private final ClusterView view;
+    private final PlanFacts plans;
 
-    public SourceReaders(Catalog catalog) {
-        this.catalog = catalog;
+    public SourceReaders(ClusterView view, PlanFacts plans) {
+        this.view = view;
+        this.plans = plans;
+    }
+
+    /** What each query lacks by this loss, itself or through its inputs. It is for one state of the catalog. */
+    public Function<QueryInfo, Spread.@Nullable Hit> hitsOf(Change.SourceLost loss) {
+        Spread spread = new Spread(view, plans, query -> lackedBy(query, loss));
+        boolean isOfTable = view.catalog().stream(loss.streamId()).schema().isTable();
+        return life -> {
+            Spread.Hit hit = spread.in(life);
+            // A table keeps a key's old row until that key changes again.
+            return hit != null && isOfTable
+                    ? new Spread.Hit(loss.streamId(), hit.stamps(), hit.isWindowed(), true)
+                    : hit;
+        };
     }
 
     /** Whether the query itself ran then, and the rows were records of its stream, or changes of a table that it joined. That may be dropped by now. */
-    public boolean wouldHaveRead(QueryInfo query, Change.SourceLost loss) {
+    static boolean wouldHaveRead(QueryInfo query, Change.SourceLost loss, Catalog catalog, PlanFacts plans) {
         int streamId = query.registration().streamId();
         if (!Lives.ranIn(query, loss.span())) {
             return false;
@@ -25,10 +38,19 @@ public final class SourceReaders {
         StreamInfo source = catalog.stream(loss.streamId());
         TableInfo table = catalog.table(source.id());
         return (table == null ? source.schema().isTable() : table.joinedBy().contains(streamId))
-                && tablesByQuery
-                        .computeIfAbsent(
-                                query.id(),
-                                id -> Joins.tablesOf(query.registration().wholePlan()))
-                        .contains(source.name().key());
+                && plans.tablesOf(query).contains(source.name().key());
+    }
+
+    private @Nullable Gap lackedBy(QueryInfo query, Change.SourceLost loss) {
+        Gap lost = loss.span();
+        if (wouldHaveRead(query, loss, view.catalog(), plans)) {
+            return view.shortfalls().stampsOf(query, lost);
+        }
+        return query.registration().streamId() == loss.streamId()
+                        && view.catalog().isReader(query)
+                        && lost.to() > query.givesEndsAfter()
+                        && plans.doubtOf(query).hidesResults()
+                ? lost
+                : null;
     }
 }

@@ -32,11 +32,17 @@ public final class Spread {
     private record Reading(int streamId, long until) {}
 
     private final ClusterView view;
+    private final PlanFacts plans;
     private final Function<QueryInfo, @Nullable Gap> lacking;
     private final Map<Reading, Optional<Hit>> byReading = new HashMap<>();
 
     /** @param lacking the stamps of the rows that a query itself lacks, if any */
     public Spread(ClusterView view, Function<QueryInfo, @Nullable Gap> lacking) {
+        this(view, new PlanFacts(), lacking);
+    }
+
+    public Spread(ClusterView view, PlanFacts plans, Function<QueryInfo, @Nullable Gap> lacking) {
+        this.plans = plans;
         this.view = view;
         this.lacking = lacking;
     }
@@ -56,14 +62,16 @@ public final class Spread {
                         hit.streamId,
                         hit.stamps,
                         hit.isWindowed || query.sizeMs() > 1,
-                        hit.onward || isOnward(query, view.follows(Edition.EIGHTH)));
+                        hit.onward || isOnward(query, view.follows(Edition.EIGHTH), plans));
     }
 
     /** Before the eighth edition, only a pattern's notices were. */
     static boolean isOnward(QueryInfo query, boolean isEighth) {
-        return isEighth
-                ? query.registration().doubt().isOnward()
-                : query.registration().findsPatterns();
+        return isOnward(query, isEighth, new PlanFacts());
+    }
+
+    private static boolean isOnward(QueryInfo query, boolean isEighth, PlanFacts plans) {
+        return isEighth ? plans.doubtOf(query).isOnward() : query.registration().findsPatterns();
     }
 
     /** What the query lacks through its inputs. */

@@ -10,9 +10,12 @@ import dev.millrace.records.Notice;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
-import dev.millrace.testkit.KnownBug;
+import dev.millrace.simulator.fleet.Shape;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -78,7 +81,6 @@ final class SourceLossesTest {
     }
 
     @Test
-    @KnownBug(value = "A36", shows = "the dropped query's sink")
     void andItsSink() {
         Desk desk = new Desk(
                 KEYED + "; CREATE SINK k FROM plain WITH (connector = 'http', format = 'json', url = '" + URL + "')");
@@ -92,6 +94,94 @@ final class SourceLossesTest {
                 .anyMatch(line -> line.containsKey("ends_at"))
                 .as("the dropped query's sink")
                 .anyMatch(line -> line.containsKey("short"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"plain, json, other, false", "plain, json, other, true", "high, alertmanager, t, false"})
+    void aWaitingSinkIsToldOnceAndOnlyOfWhatItsQueryLacked(String query, String format, String source, boolean stops) {
+        Desk desk = new Desk(KEYED
+                + "; CREATE SINK k FROM %s WITH (connector = 'http', format = '%s', url = '%s')"
+                        .formatted(query, format, URL));
+        long lostAt = desk.now();
+        desk.world.runFor(1_000);
+        if (stops) {
+            desk.stop(query);
+        } else {
+            desk.sql("DROP QUERY plain; DROP QUERY joined CASCADE");
+        }
+        desk.world.runFor(5_000);
+        int before = desk.fleet.webhooks().postsTo(URL).size();
+        report(desk, "s", lostAt);
+        report(desk, source, desk.now());
+        desk.world.runFor(3_000);
+        assertThat(desk.fleet.webhooks().postsTo(URL)).hasSize(before);
+
+        for (int again = 0; again < 5; again++) {
+            report(desk, source, lostAt);
+        }
+        desk.restartFromCheckpoints();
+        assertThat(desk.fleet.webhooks().postsTo(URL)).hasSize(before + 1);
+    }
+
+    @Test
+    void aWaitingSinkOutlastsItsQuerysResultsAndStream() {
+        Desk desk = new Desk(KEYED + """
+                ; CREATE QUERY brief WITH (retention = '1 second') AS SELECT v FROM joined;
+                CREATE SINK k FROM brief WITH (connector = 'http', format = 'json', url = '%s')""".formatted(URL));
+        long lostAt = desk.now();
+        desk.sql("DROP STREAM other CASCADE");
+        desk.world.runFor(90_000);
+        report(desk, "t", lostAt);
+        desk.sql("CREATE QUERY brief AS SELECT kw FROM s");
+        desk.send(desk.now());
+        desk.world.runFor(3_000);
+
+        assertThat(desk.fleet.webhooks().postsTo(URL).stream().flatMap(post -> post.elements().stream()))
+                .anyMatch(line -> line.containsKey("rows"));
+    }
+
+    @Test
+    void aWideSubscriptionIsToldOfManyLossesOverManyTurnsAndBeforeAnyWindow() {
+        int queries = 3_000;
+        int losses = 120;
+        Desk desk = new Desk(Shape.ofNodes(3).withHeap(256 << 20), KEYED);
+        desk.sql(IntStream.range(0, queries)
+                .mapToObj(n ->
+                        "CREATE QUERY q%d AS SELECT v FROM other LEFT JOIN t USING (kw) WHERE kw = %d;".formatted(n, n))
+                .collect(Collectors.joining()));
+        desk.send("other", null, "{\"kw\":1}");
+        for (int loss = 0; loss < losses; loss++) {
+            report(desk, "t", desk.now());
+            desk.world.runFor(4_000);
+        }
+
+        List<List<ResultLine>> turns = new ArrayList<>();
+        List<Cursor> cursors = IntStream.range(0, queries)
+                .mapToObj(n -> new Cursor("q" + n, 0L))
+                .toList();
+        desk.await(desk.nextNode().subscribe(cursors, (lines, sent) -> {
+                    turns.add(lines);
+                    sent.run();
+                }))
+                .start();
+        desk.world.runFor(5_000);
+
+        assertThat(turns.stream()
+                        .mapToInt(lines -> queries
+                                * Desk.only(ResultLine.StreamNotice.class, lines)
+                                        .size())
+                        .max()
+                        .orElseThrow())
+                .as("the most pairs of a query and a loss in one turn")
+                .isLessThan(110_000);
+        List<ResultLine> lines = turns.stream().flatMap(List::stream).toList();
+        assertThat(Desk.only(ResultLine.Window.class, lines)).hasSize(1);
+        assertThat(Desk.noticesIn(
+                        lines.stream()
+                                .takeWhile(line -> !(line instanceof ResultLine.Window))
+                                .toList(),
+                        "q1"))
+                .hasSize(losses);
     }
 
     @ParameterizedTest
