@@ -27,24 +27,48 @@ public final class SourceReaders {
         };
     }
 
-    /** Whether the query itself ran then, and the rows were records of its stream, or changes of a table that it joined. That may be dropped by now. */
+    /** Whether the query itself lacks the rows. */
     static boolean wouldHaveRead(QueryInfo query, Change.SourceLost loss, Catalog catalog, PlanFacts plans) {
-        int streamId = query.registration().streamId();
-        if (!Lives.ranIn(query, loss.span())) {
-            return false;
-        } else if (streamId == loss.streamId()) {
-            return !catalog.isReader(query);
+        return lifeThatMissed(query, loss, catalog, plans) != null;
+    }
+
+    /**
+     * The query, if it ran then and the rows were records of its stream, or changes of a table that it joined. A table goes on lacking them, so for
+     * a replacement that joins it too, it is the definition that ran then.
+     */
+    private static @Nullable QueryInfo lifeThatMissed(
+            QueryInfo query, Change.SourceLost loss, Catalog catalog, PlanFacts plans) {
+        boolean ran = Lives.ranIn(query, loss.span());
+        if (query.registration().streamId() == loss.streamId()) {
+            return ran && !catalog.isReader(query) ? query : null;
+        } else if (!(ran || query.registration().takesOver()) || !joinsSourceOf(query, loss, catalog, plans)) {
+            return null;
+        } else if (ran) {
+            return query;
         }
+        long firstId = Lives.firstDefinitionOf(query, catalog).id();
+        return catalog.rememberedLives(query.name()).stream()
+                .filter(life -> firstId <= life.id() && life.id() < query.id())
+                .filter(life -> Lives.ranIn(life, loss.span()) && joinsSourceOf(life, loss, catalog, plans))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** The table may be dropped by now. */
+    private static boolean joinsSourceOf(QueryInfo query, Change.SourceLost loss, Catalog catalog, PlanFacts plans) {
         StreamInfo source = catalog.stream(loss.streamId());
         TableInfo table = catalog.table(source.id());
-        return (table == null ? source.schema().isTable() : table.joinedBy().contains(streamId))
+        return (table == null
+                        ? source.schema().isTable()
+                        : table.joinedBy().contains(query.registration().streamId()))
                 && plans.tablesOf(query).contains(source.name().key());
     }
 
     private @Nullable Gap lackedBy(QueryInfo query, Change.SourceLost loss) {
         Gap lost = loss.span();
-        if (wouldHaveRead(query, loss, view.catalog(), plans)) {
-            return view.shortfalls().stampsOf(query, lost);
+        QueryInfo missing = lifeThatMissed(query, loss, view.catalog(), plans);
+        if (missing != null) {
+            return view.shortfalls().stampsOf(missing, lost);
         }
         return query.registration().streamId() == loss.streamId()
                         && view.catalog().isReader(query)

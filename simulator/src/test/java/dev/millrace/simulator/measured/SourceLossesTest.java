@@ -11,6 +11,7 @@ import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.fleet.Shape;
+import dev.millrace.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,8 @@ final class SourceLossesTest {
     private static final String URL = "http://127.0.0.1/hook";
     private static final String COUNT =
             " QUERY q AS SELECT COUNT(*) AS n FROM TUMBLE(%s, INTERVAL '1 s') WHERE kw > %d GROUP BY window_end;";
+    private static final String JOINING = " QUERY q WITH (retention = '5 seconds') AS SELECT COUNT(*) AS n"
+            + " FROM TUMBLE(s, %s, INTERVAL '1 s') JOIN t USING (kw) WHERE kw > %d GROUP BY window_end";
     private static final String KEYED = """
             CREATE STREAM s (ts TIMESTAMP, kw BIGINT); CREATE STREAM other (kw BIGINT); CREATE TABLE t (kw BIGINT PRIMARY KEY, v INT);
             CREATE QUERY latest AS SELECT DISTINCT ON (kw) kw, ts FROM s ORDER BY kw, accepted_at DESC;
@@ -212,6 +215,74 @@ final class SourceLossesTest {
                     .containsExactly(true);
         }
         assertThat(desk.notices("plain")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"accepted_at", "ts"})
+    void alsoThroughTheirReplacementsUntilADrop(String time) {
+        Desk desk = withAJoinThatLacksAChange(time);
+        List<Notice> told = desk.notices(new Cursor("q", null));
+        assertThat(told).map(Notice::onward).containsExactly(true);
+
+        for (int least = 1; least <= 2; least++) {
+            replace(desk, JOINING.formatted(time, least));
+            assertThat(desk.notices(new Cursor("q", null)))
+                    .as("the replacement's notices")
+                    .isEqualTo(told);
+        }
+        assertThat(desk.fleet.webhooks().postsTo(URL).stream().flatMap(post -> post.elements().stream()))
+                .filteredOn(line -> line.containsKey("short"))
+                .hasSize(1);
+        desk.restartFromCheckpoints();
+        desk.sql("CREATE ALARM above ON q RAISE WHEN n > 5");
+        assertThat(desk.raised("above")).map(read -> read.keys().gap()).containsExactly(true);
+
+        desk.sql("DROP QUERY q CASCADE; CREATE" + JOINING.formatted(time, 3));
+        replace(desk, JOINING.formatted(time, 4));
+        assertThat(desk.notices(new Cursor("q", null))).isEmpty();
+    }
+
+    @Test
+    void butNotThroughOneThatJoinsNoMore() {
+        Desk desk = withAJoinThatLacksAChange("ts");
+        replace(desk, JOINING.formatted("ts", 0).replace("JOIN t USING (kw)", ""));
+
+        assertThat(desk.notices(new Cursor("q", null))).isEmpty();
+    }
+
+    @Test
+    @KnownBug(value = "A42", shows = "the replacement's notices")
+    void evenOnceTheReplacedDefinitionIsForgotten() {
+        Desk desk = withAJoinThatLacksAChange("accepted_at");
+        replace(desk, JOINING.formatted("accepted_at", 1));
+        desk.sql(IntStream.range(0, 1_000)
+                .mapToObj(n -> "CREATE QUERY brief%d WITH (retention = '1 second') AS SELECT kw FROM s;".formatted(n))
+                .collect(Collectors.joining()));
+        desk.sql(IntStream.range(0, 1_000)
+                .mapToObj(n -> "DROP QUERY brief%d;".formatted(n))
+                .collect(Collectors.joining()));
+        desk.world.runFor(90_000);
+
+        assertThat(desk.notices(new Cursor("q", null)))
+                .as("the replacement's notices")
+                .anyMatch(Notice::onward);
+    }
+
+    private static Desk withAJoinThatLacksAChange(String time) {
+        Desk desk = new Desk(Shape.ofNodes(3).withHeap(256 << 20), """
+                CREATE STREAM s (ts TIMESTAMP, kw BIGINT, WATERMARK FOR ts AS accepted_at - INTERVAL '1 s') WITH (max_ahead = '1 second');
+                CREATE TABLE t (kw BIGINT PRIMARY KEY, v INT); CREATE %s;
+                CREATE SINK k FROM q WITH (connector = 'http', format = 'json', url = '%s')""".formatted(JOINING.formatted(time, 0), URL));
+        desk.world.runFor(3_000);
+        report(desk, "t", desk.now());
+        desk.world.runFor(10_000);
+        return desk;
+    }
+
+    private static void replace(Desk desk, String query) {
+        desk.world.runFor(3_000);
+        desk.sql("CREATE OR REPLACE" + query);
+        desk.world.runFor(10_000);
     }
 
     @Test

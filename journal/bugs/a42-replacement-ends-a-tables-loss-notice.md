@@ -1,0 +1,21 @@
+# A42: a replacement ends the notice of a table's loss
+
+**Fixed in part.** A model suspected it from the code, and a test in the simulator showed it.
+
+**How it showed.** A source lost changes of a table, so each new subscriber of a query that joined it got an `onward` notice. After `CREATE OR REPLACE` they got none, though the table still lacked the changes. Only `DROP` and `CREATE` should end it.
+
+**Cause.** A query lacked a source's rows only if it had run during the loss. That is right for a stream, since a replacement starts afresh, but a table outlives the definition.
+
+**Fix.** A replacement that joins the table lacks what the name's earlier definitions lacked, back to the last `DROP` (`SourceReaders`).
+
+**Cost.** A running subscriber gets that notice once more when a replacement takes over. A sink does not post it again.
+
+**What is left.** The catalog remembers only 1,000 queries whose retention has passed. Once the definition that ran is forgotten, nothing says that it did.
+By the code, an alarm above a replaced query likewise loses its warning for a stream's loss when the old definition expires. No test shows that part.
+
+| Option | Why not |
+|---|---|
+| Take a forgotten definition to have run then | A warning that was ended by `DROP` and `CREATE` would come back for good, a day after any large `apply` |
+| Keep with each life the start of its first definition | This is the real fix. It changes the stored view, and was not built |
+
+**Tests.** `SourceLossesTest.alsoThroughTheirReplacementsUntilADrop` and the one after it. `evenOnceTheReplacedDefinitionIsForgotten` is expected to fail.
