@@ -27,6 +27,33 @@ A large array still finds no stretch now and then, and is tried again.
 
 **Tests.** `SmallerHeapTest`, on real nodes, takes about 90 s, and failed only in some runs. `LauncherHeapTest` has the regions.
 
+## It came back in CI
+
+**How it showed.** `SmallerHeapTest.noNodeRunsOutOfHeapAsItRestoresItsForks` failed in CI, as one node exited with code 3. Restarts of copies of such folders, with nodes that saw 32 processors, gave 1 exit in 23.
+
+**Cause.** The exit was only the tip. In half of the restarts some node still had 74 to 78 of its 80 MB after a full collection, and chance decided which thread then failed. Heap dumps had about 12 MB for an idle node and up to 45 MB of windows, as the last resort allows.
+Outside the account were these:
+
+| What | Up to |
+|---|---|
+| Checkpoints that were read whole for each peer that asked, mostly only to find them no later. One that found no room was read again every 2 s, long after the peer had given up | 20 MB |
+| Checkpoints in the making or awaiting the disk, under a claim that was made for a smaller search | 17 MB |
+| A replica's own checkpoint, which is read before its size is known | 10 MB |
+| The unused ends of the regions that large arrays take | 10 MB |
+
+**Fix.** No count in the account could cover the last, so the node now asks the JVM (`MeasuredHeap`). A fork's restore, merge, close or checkpoint, and the reading or fetching of a checkpoint, first state what they may take.
+Unless that is free, with what other such work was promised and 8 MiB to spare, they fail as if they had found no room, and are tried again. So they fail before the other threads can.
+A peer's request is answered from the first bytes of a large file, and is dropped if there is no room.
+
+In 14 restarts on 80 or 72 MB there was then no exit, and a full collection always left 11 MB or more.
+
+**Tried.** With the measure alone and 6 MiB to spare there was no exit, but heaps reached 74 MB, and the reads for peers kept forks from finishing.
+A reserve behind a soft reference was not built, since a fork would use it up as readily as the thread that it was meant for.
+
+**Cost.** A node whose heap has under 32 MiB free after a young collection may make a full one, of about 0.1 s on 80 MB. Forks fail their steps a little sooner than they did. What a step adds is a guess, half of the state, and at most 32 MiB is ever asked for. So this is still no proof.
+
+**Tests.** `MeasuredHeapTest` and `CheckpointFileTest`. `SmallerHeapTest` is as it was, but prints the end of an exited node's log.
+
 ## Tables
 
 A model testing the fix restarted a node on 80 MB with a table of 600,000 rows. It exited with code 3 at every start, so the table could not even be dropped. A saved table was decoded whole, with no regard to the account.

@@ -6,6 +6,7 @@ import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.storage.NewerFormatException;
 import dev.millrace.records.MillraceException;
 import dev.millrace.server.runtime.HeapFailures;
+import dev.millrace.server.runtime.MeasuredHeap;
 import dev.millrace.server.runtime.StartFailure;
 import dev.millrace.server.security.Identity;
 import io.netty.util.ResourceLeakDetector;
@@ -59,7 +60,10 @@ public final class NodeProcess {
         long heapBytes = Runtime.getRuntime().maxMemory();
         long memoryBytes = Math.min(Long.getLong(PLANNED_MEMORY, heapBytes), MemoryAccount.mostToPlanOn(heapBytes));
         RunningNode.Means means = new RunningNode.Means(
-                new MemoryAccount(memoryBytes, heapBytes), cores, NodeOptions.DEFAULT_SHARD_BUDGET, NodeProcess::halt);
+                new MemoryAccount(memoryBytes, heapBytes, new MeasuredHeap()),
+                cores,
+                NodeOptions.DEFAULT_SHARD_BUDGET,
+                NodeProcess::halt);
         RunningNode running = new RunningNode(config, identity, means, warm);
         var unused = running.node().thenAccept(node -> {
             Runtime.getRuntime().addShutdownHook(new Thread(() -> prepareToStop(running, node), "stop"));

@@ -9,6 +9,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +26,7 @@ class SmallerHeapTest {
     private static final int IN_A_REQUEST = 20_000;
     private static final long SPLIT_AND_SAVED_MS = 35_000;
     private static final long WATCHED_MS = 30_000;
+    private static final int LOG_LINES = 60;
 
     /** As the launcher has them for a small heap. */
     private static final List<String> COLLECTOR =
@@ -87,8 +89,20 @@ class SmallerHeapTest {
         }
 
         assertThat(nodes.stream().filter(node -> !node.isAlive()).map(Process::exitValue))
-                .as("the codes with which nodes exited")
+                .as("the codes with which nodes exited%s", endsOfExitedNodesLogs())
                 .isEmpty();
+    }
+
+    private String endsOfExitedNodesLogs() throws IOException {
+        StringBuilder ends = new StringBuilder();
+        for (int node = 0; node < nodes.size(); node++) {
+            if (!nodes.get(node).isAlive()) {
+                List<String> lines = Files.readAllLines(scratch.resolve("log-" + node));
+                ends.append("\nThe log of node ").append(node).append(" ends:\n");
+                ends.append(String.join("\n", lines.subList(Math.max(0, lines.size() - LOG_LINES), lines.size())));
+            }
+        }
+        return ends.toString();
     }
 
     @AfterEach

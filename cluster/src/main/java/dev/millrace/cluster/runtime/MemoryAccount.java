@@ -36,6 +36,7 @@ public final class MemoryAccount {
 
     private final Map<MemoryUse, Share> shares = new EnumMap<>(MemoryUse.class);
     private final AtomicLong stateBytes = new AtomicLong();
+    private final FreeHeap freeHeap;
     private final long plannedBytes;
     private final long stateLimit;
     private final long windowsFloor;
@@ -50,7 +51,12 @@ public final class MemoryAccount {
      * plans on. State has no such choice, and is sized by the whole heap.
      */
     public MemoryAccount(long plannedBytes, long heapBytes) {
+        this(plannedBytes, heapBytes, FreeHeap.UNMEASURED);
+    }
+
+    public MemoryAccount(long plannedBytes, long heapBytes, FreeHeap freeHeap) {
         this.plannedBytes = plannedBytes;
+        this.freeHeap = freeHeap;
         stateLimit = heapBytes * MemoryUse.STATE_PERCENT / 100;
         windowsFloor = heapBytes * MemoryUse.WINDOWS_FLOOR_PERCENT / 100;
         indivisiblePieceBytes = Math.min(LARGEST_INDIVISIBLE_PIECE_BYTES, heapBytes / INDIVISIBLE_PIECES_IN_HEAP);
@@ -62,6 +68,10 @@ public final class MemoryAccount {
     /** The shares leave a sixth of what they are sized by. Where that is less than an idle node and its collector need, queues and caches make way. */
     public static long mostToPlanOn(long heapBytes) {
         return Math.max(heapBytes / 4, Math.min(heapBytes, (heapBytes - UNSHARED_BYTES) / 5 * 6));
+    }
+
+    public FreeHeap freeHeap() {
+        return freeHeap;
     }
 
     public long plannedBytes() {

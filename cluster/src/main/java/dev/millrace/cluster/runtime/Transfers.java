@@ -152,7 +152,10 @@ public final class Transfers {
 
         private boolean keep(Piece piece) {
             if (received == null) {
-                received = LargeArrays.tryToMake("a copy from " + from, () -> new ByteWriter((int) piece.wholeBytes()));
+                int bytes = (int) piece.wholeBytes();
+                FreeHeap heap = environment.memory().freeHeap();
+                received = LargeArrays.tryToMake(
+                        "a copy from " + from, () -> heap.spend(bytes, () -> new ByteWriter(bytes)));
             }
             if (received != null) {
                 received.putRaw(piece.bytes());

@@ -294,7 +294,7 @@ public final class ShardHost implements Ticks.Listener {
     private void freshCheckpoint(ShardId shard, long laterThan, Consumer<@Nullable Bytes> then) {
         Replica replica = replicas.get(shard);
         if (replica == null) {
-            fileOf(shard).read(then);
+            fileOf(shard).readForPeer(laterThan, then);
         } else {
             replica.freshCheckpoint(laterThan, then);
         }

@@ -4,6 +4,7 @@ import dev.millrace.cluster.coverage.BatchRef;
 import dev.millrace.cluster.delivery.ShardResults;
 import dev.millrace.cluster.results.Spill;
 import dev.millrace.cluster.runtime.Clock;
+import dev.millrace.cluster.runtime.FreeHeap;
 import dev.millrace.cluster.runtime.LargeArrays;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.MemoryAccount;
@@ -106,6 +107,7 @@ final class Windows {
     private final long pieceBytes;
     private final StepLimits limiter;
     private final Departures departures;
+    private final FreeHeap heap;
     private final MemoryAccount.Share inboxes;
     private final MemoryAccount.Share room;
     private final AtomicLong growingBytes;
@@ -152,6 +154,8 @@ final class Windows {
         queue = id.isForked()
                 ? context.environment().newBackgroundQueue()
                 : context.environment().newCpuQueue();
+        // Ingest waits for a founding shard, so it is among those that forks leave room for.
+        heap = id.isForked() ? context.environment().memory().freeHeap() : FreeHeap.UNMEASURED;
         inboxes = context.share(MemoryUse.INBOXES);
         growingBytes = context.growingBytes();
         room = context.share(MemoryUse.WINDOWS);
@@ -274,7 +278,7 @@ final class Windows {
     void restore(Checkpoint start) {
         long growthBytes = start.mostRestoredBytes();
         growingBytes.addAndGet(growthBytes);
-        step(() -> shard.restore(start.state()));
+        step(() -> spend(growthBytes, () -> shard.restore(start.state())));
         steps.add(() -> {
             chargeState();
             settledBytes = retainedBytes;
@@ -289,7 +293,7 @@ final class Windows {
         changedSinceAdvance = true;
         steps.add(attempted(() -> {
             limit(limits, epochEnd);
-            shard.merge(epochEnd, partial);
+            spend(usualGrowth() + partial.length(), () -> shard.merge(epochEnd, partial));
             counter.accept(Work.MERGED_BYTE, partial.length());
         }));
         steps.add(() -> {
@@ -378,7 +382,7 @@ final class Windows {
                 () -> {
                     limit(applied, to);
                     long closingBytes = shard.retainedBytes();
-                    ResultBlock results = handovers.trim(shard.advanceTo(to), to);
+                    ResultBlock results = handovers.trim(heap.spend(usualGrowth(), () -> shard.advanceTo(to)), to);
                     counter.accept(Work.CLOSED_BYTE, closesEpoch ? closingBytes : 0);
                     chargeState();
                     settledBytes = retainedBytes;
@@ -424,7 +428,7 @@ final class Windows {
     void checkpoint(long time, long nextTickIndex) {
         submit(
                 () -> {
-                    Bytes saved = shard.checkpoint();
+                    Bytes saved = heap.spend(shard.retainedBytes(), shard::checkpoint);
                     counter.accept(Work.CHECKPOINT_BYTE, saved.length());
                     return new Checkpoint(time, nextTickIndex, saved, 0, shard.retainedBytes());
                 },
@@ -458,7 +462,8 @@ final class Windows {
             preparedFor = epochEnd;
             growingBytes.addAndGet(growthBytes);
             queue.post(() -> {
-                attempted(() -> shard.prepare(epochEnd)).run();
+                attempted(() -> spend(usualGrowth(), () -> shard.prepare(epochEnd)))
+                        .run();
                 chargeState();
                 growingBytes.addAndGet(-growthBytes);
             });
@@ -525,6 +530,18 @@ final class Windows {
         } else {
             queue.<@Nullable T>submit(work, onDone);
         }
+    }
+
+    /** On the queue. What a step adds to a sliding window that already has a history. */
+    private long usualGrowth() {
+        return shard.retainedBytes() / 2;
+    }
+
+    private void spend(long bytes, Runnable work) {
+        heap.spend(bytes, () -> {
+            work.run();
+            return true;
+        });
     }
 
     private Runnable attempted(Runnable work) {
