@@ -2,8 +2,13 @@
 
 **Found by** a model testing the fix of [M5](m5-to-timestamp-rounds-a-bound.md) against PostgreSQL (`t10-fine-time-takes-next-offset.py`).
 
-**How it shows.** `TO_CHAR` with `SS.US` gives 59.999000 for 59.9996. A constant with those seconds that is cast to `TIMESTAMPTZ(3)` is cut, where PostgreSQL rounds it.
+**How it showed.** `TO_CHAR` with `SS.US` gave 59.999000 for 59.9996. A constant with those seconds that was cast to `TIMESTAMPTZ(3)` was cut, where PostgreSQL rounds it. A cast to a precision of 4 or 5 did nothing.
 
-**Cause.** The engine formats milliseconds, and a constant is held as the millisecond that it lies in. No fix has been tried.
+**Cause.** The engine formats milliseconds, and a constant is held as the millisecond that it lies in.
 
-**Test.** `FineTimesTest.soDoAFormatAndAConstantsCast` is marked.
+**Fix.** The planner splits a format at `US` and `FF4` to `FF6`, and joins the further digits on as text. A cast of a time or an interval rounds its microseconds, whatever it was computed from. As in PostgreSQL, a half goes away from the year 2000.
+Both use operators that the engine had already, and hold for what is created from level 8.
+
+**Cost.** Such a cast has a larger plan. Ten of them inside each other pass the limit on a plan's terms.
+
+**Tests.** `FineTimesTest.soDoAFormatAndAConstantsCast` and `soDoesWhateverIsComputedFromIt`.

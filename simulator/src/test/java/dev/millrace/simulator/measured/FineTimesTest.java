@@ -38,7 +38,6 @@ final class FineTimesTest {
     }
 
     @Test
-    @KnownBug(value = "G56", shows = "windows")
     void soDoAFormatAndAConstantsCast() {
         soDoesWhateverIsComputedFromIt("TO_CHAR(TO_TIMESTAMP(x), 'US') = '123400'");
         soDoesWhateverIsComputedFromIt("CAST(TIMESTAMPTZ '2007-01-01 00:00:00.1226+00' AS TIMESTAMPTZ(3)) = ts");
@@ -68,6 +67,16 @@ final class FineTimesTest {
                 "DATE_BIN('1 s', TO_TIMESTAMP(x - 0.0008), ts) = ts - INTERVAL '1 s'",
                 "DATE_BIN('1 s', ts, TO_TIMESTAMP(x)) = TO_TIMESTAMP(x - 1)",
                 "CAST(TO_TIMESTAMP(x - 0.1238) AS DATE) = DATE '2006-12-31'",
+                "TO_CHAR(TO_TIMESTAMP(x - 0.1238), 'SS.US \"US\" ff4 FF2') = '59.999600 US 9996 99'",
+                "TO_CHAR(TIMESTAMP '1969-12-31 23:59:59.000042', 'YYYY FF5') = '1969 00004'",
+                "TO_CHAR(CAST(TO_TIMESTAMP(x + 0.00006) AS TIMESTAMPTZ(4)), 'US') = '123500'",
+                "CAST('2007-01-01 00:00:00.123004' AS TIMESTAMPTZ(5)) = ts",
+                "TO_CHAR(TO_TIMESTAMP(NULLIF(x, x)), 'SS.US') IS NULL",
+                "CAST('2007-01-01 00:00:00.1225' AS TIMESTAMPTZ(3)) = ts",
+                "CAST('1999-01-01 00:00:00.1225' AS TIMESTAMPTZ(3)) = '1999-01-01 00:00:00.122'",
+                "CAST(TIMESTAMPTZ '2006-12-31 23:59:59.1226+00' + INTERVAL '1 s' AS TIMESTAMPTZ(3)) = ts",
+                "CAST('2007-01-01 00:00:00.1226+02' AS TIMESTAMP(3)) AT TIME ZONE 'UTC' = ts",
+                "CAST(ts - TIMESTAMPTZ '2007-01-01 00:00:00.1216+00' AS INTERVAL(3)) = INTERVAL '1 ms'",
                 "TO_CHAR(TO_TIMESTAMP(x - 0.1238), 'SS.MS') = '59.999'"
             })
     void soDoesWhateverIsComputedFromIt(String condition) {

@@ -44,6 +44,25 @@ public final class TimeFormat {
         pieces.add(time -> rest);
     }
 
+    /** @param fineDigits how many digits of a second it shows, if it is a pattern that goes past the millisecond. Otherwise 0 */
+    public record Part(String template, int fineDigits) {}
+
+    /** Sets each pattern that goes past the millisecond apart from the rest. */
+    public static List<Part> partsOf(String template) {
+        List<Part> parts = new ArrayList<>();
+        int end = 0;
+        for (Matcher piece = PIECE.matcher(template); piece.find(); ) {
+            String pattern = Objects.toString(piece.group(3), "").toUpperCase(Locale.ROOT);
+            if (pattern.matches("US|FF[456]")) {
+                parts.add(new Part(template.substring(end, piece.start()), 0));
+                parts.add(new Part(piece.group(), widthOf(pattern)));
+                end = piece.end();
+            }
+        }
+        parts.add(new Part(template.substring(end), 0));
+        return parts.stream().filter(part -> !part.template.isEmpty()).toList();
+    }
+
     public String format(LocalDateTime time) {
         StringBuilder text = new StringBuilder();
         pieces.forEach(piece -> text.append(piece.apply(time)));
@@ -60,8 +79,7 @@ public final class TimeFormat {
             case "SS" -> digits(2 * fill, LocalDateTime::getSecond);
             case "SSSS", "SSSSS" -> digits(0, time -> time.toLocalTime().toSecondOfDay());
             case "MS" -> fraction(3);
-            case "US" -> fraction(6);
-            case "FF1", "FF2", "FF3", "FF4", "FF5", "FF6" -> fraction(pattern.charAt(2) - '0');
+            case "US", "FF1", "FF2", "FF3", "FF4", "FF5", "FF6" -> fraction(widthOf(pattern));
             case "YYYY" -> digits(4 * fill, LocalDateTime::getYear);
             case "YYY" -> digits(3 * fill, time -> time.getYear() % 1000);
             case "YY" -> digits(2 * fill, time -> time.getYear() % 100);
@@ -94,6 +112,10 @@ public final class TimeFormat {
 
     private static Function<LocalDateTime, String> fraction(int width) {
         return digits(9, LocalDateTime::getNano).andThen(nanos -> nanos.substring(0, width));
+    }
+
+    private static int widthOf(String fraction) {
+        return fraction.equals("US") ? 6 : fraction.charAt(2) - '0';
     }
 
     private static String name(Enum<?> constant, String written, boolean padded) {

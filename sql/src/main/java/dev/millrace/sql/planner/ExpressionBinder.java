@@ -205,6 +205,12 @@ final class ExpressionBinder extends SqlBaseVisitor<Expr> {
         Expr shown = cast.type() == ColumnType.VARCHAR ? flavours.toShow(value, type.start) : value;
         Expr typed = flavours.cast(
                 TypeNames.flavourOf(type), value, shown.equals(value) ? cast : TypeNames.cast(shown, type));
+        if (type.size != null
+                && type.size.getText().matches("0*[345]")
+                && (toTime || flavours.of(typed) == Flavour.INTERVAL)
+                && flavours.fine().hasFraction(typed)) {
+            return flavours.rounded(typed, Integer.parseInt(type.size.getText()), type.start);
+        }
         boolean isWhole = type.size != null
                 ? type.size.getText().matches("0*3")
                 : flavours.of(typed) == Flavour.WIDE && flavours.fine().isRounded(typed);

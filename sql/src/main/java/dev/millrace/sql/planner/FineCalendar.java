@@ -1,5 +1,7 @@
 package dev.millrace.sql.planner;
 
+import dev.millrace.sql.plan.Scalar;
+import dev.millrace.sql.plan.TimeFormat;
 import dev.millrace.records.ColumnType;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Operator;
@@ -26,7 +28,8 @@ record FineCalendar(Flavours flavours) {
         return switch (function) {
             case "DATE_PART" -> extract(Scalars.constant(arguments.get(0), "field", place), arguments.get(1), place);
             case "DATE_BIN" -> bin(arguments.get(0), arguments.get(1), arguments.get(2), call, place);
-            case "DATE_TRUNC", "TO_CHAR" ->
+            case "TO_CHAR" -> format(arguments.get(0), Scalars.constant(arguments.get(1), "format", place), call, place);
+            case "DATE_TRUNC" ->
                 arguments.get(0) instanceof Expr.TextLiteral unit
                                 && TimeField.named(unit.value()) == TimeField.MICROSECOND
                                 && flavours.of(asRounded) == flavours.of(arguments.get(1))
@@ -60,6 +63,27 @@ record FineCalendar(Flavours flavours) {
                 ? flavours.castToMillis(
                         flavours.as(flavours.of(value), flavours.fine().whole(value, false)))
                 : value;
+    }
+
+    /** The engine formats milliseconds, so any digits past them are joined on. */
+    private Expr format(Expr time, String template, Function<List<Expr>, Expr> call, Token place) {
+        Function<String, Expr> inMillis = some -> call.apply(List.of(cut(time), new Expr.TextLiteral(some)));
+        List<TimeFormat.Part> parts = TimeFormat.partsOf(template);
+        Expr micros = time.type() == ColumnType.TIMESTAMP ? flavours.fine().microsOf(time) : null;
+        if (micros == null || parts.stream().allMatch(part -> part.fineDigits() == 0)) {
+            return inMillis.apply(template);
+        }
+        Expr past = Calls.orElse(Microseconds.pastMillisecond(micros), Scalars.integer(0));
+        Expr digits = Calls.concatenate(List.of(
+                inMillis.apply("MS"),
+                Scalar.LPAD.call(
+                        List.of(Types.cast(past, ColumnType.VARCHAR), Scalars.integer(3), new Expr.TextLiteral("0")))));
+        List<Expr> texts = parts.stream()
+                .map(part -> part.fineDigits() == 0
+                        ? inMillis.apply(part.template())
+                        : Scalar.LEFT.call(List.of(digits, Scalars.integer(part.fineDigits()))))
+                .toList();
+        return texts.size() == 1 ? texts.get(0) : Calls.concatenate(texts);
     }
 
     /** The origin's fraction is taken off before, and put back after. */

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * would be wrong for that takes the one after. Any other is compared by its {@link Microseconds}. It goes by an expression's identity.
  */
 final class FineTimes {
+    /** PostgreSQL counts times from the year 2000. */
+    private static final long ORIGIN_MICROS = 946_684_800_000_000L;
+
     /** With the microseconds that each has lost. */
     private final IdentityHashMap<Expr, Integer> roundedDown = new IdentityHashMap<>(0);
 
@@ -25,6 +28,9 @@ final class FineTimes {
     private final Set<Expr> roundings = Collections.newSetFromMap(new IdentityHashMap<>(0));
 
     private final Set<Expr> castToMillis = Collections.newSetFromMap(new IdentityHashMap<>(0));
+
+    /** The microseconds of those that were cast to a precision of 4 or 5. */
+    private final IdentityHashMap<Expr, Expr> castToFiner = new IdentityHashMap<>(0);
 
     /** The DOUBLEs that are surely lengths of time. Any other may be a count of hours, as {@code (a - b) / 3600000.0} is. */
     private final Set<Expr> lengths = Collections.newSetFromMap(new IdentityHashMap<>(0));
@@ -62,10 +68,17 @@ final class FineTimes {
         castToMillis.add(time);
     }
 
+    boolean wasCastToMillis(Expr time) {
+        return castToMillis.contains(time);
+    }
+
     /** For an expression that stands for another. */
     Expr like(Expr original, Expr copy) {
         if (castToMillis.contains(original)) {
             castToMillis.add(copy);
+        }
+        if (castToFiner.containsKey(original)) {
+            castToFiner.put(copy, castToFiner.get(original));
         }
         if (lengths.contains(original)) {
             lengths.add(copy);
@@ -185,13 +198,28 @@ final class FineTimes {
                         rounded);
     }
 
+    /** As a cast gives it whose precision is so many microseconds. */
+    Expr nearest(Expr value, long step, Token place) {
+        long origin = value.type() == ColumnType.TIMESTAMP ? ORIGIN_MICROS : 0;
+        Expr micros = Microseconds.nearest(Objects.requireNonNull(microseconds.of(value)), step, origin, place);
+        Expr nearest = micros instanceof Expr.LongLiteral constant
+                ? new Expr.LongLiteral(Math.floorDiv(constant.value(), 1_000), value.type())
+                : Calls.orElse(Microseconds.toMillis(micros, false, value.type()), value);
+        if (step == 1_000) {
+            castToMillis.add(nearest);
+        } else if (!(micros instanceof Expr.LongLiteral constant && constant.value() % 1_000 == 0)) {
+            castToFiner.put(nearest, micros);
+        }
+        return nearest;
+    }
+
     private @Nullable Expr knownMicrosOf(Expr value) {
         Integer lost = roundedDown.get(value);
         if (lost != null && value instanceof Expr.LongLiteral constant) {
             return Scalars.integer(1_000 * constant.value() + lost);
         }
         Expr scaled = scaledIn(value);
-        return scaled == null ? null : Microseconds.ofReal(scaled, 1);
+        return scaled == null ? castToFiner.get(value) : Microseconds.ofReal(scaled, 1);
     }
 
     /** What {@link #toMillis} made it of, if it did. */

@@ -112,6 +112,15 @@ final class Flavours {
         return copy;
     }
 
+    /** For a time or an interval that has a fraction, and has been cast to a precision of 3 to 5. */
+    Expr rounded(Expr value, int precision, Token place) {
+        Expr rounded = as(of(value), fine.nearest(value, (long) Math.pow(10, 6 - precision), place));
+        if (precision == 3 && withOffsets.containsKey(value)) {
+            withOffsets.put(rounded, withOffsets.get(value));
+        }
+        return rounded;
+    }
+
     /** For a column, before anything has been made of it. */
     void note(Flavour flavour, Expr column) {
         byExpr.put(column, flavour);
@@ -252,7 +261,8 @@ final class Flavours {
                     "this is used as a local time, but is computed from a TIMESTAMP that has an offset; leave the offset out, or"
                             + " make that a TIMESTAMPTZ");
         }
-        return as(Flavour.LOCAL, fine.read(text, TimeLiterals.local(text, place)));
+        Expr local = as(Flavour.LOCAL, fine.read(text, TimeLiterals.local(text, place)));
+        return fine.wasCastToMillis(time) && fine.hasFraction(local) ? rounded(local, 3, place) : local;
     }
 
     private @Nullable String textOf(Expr value) {

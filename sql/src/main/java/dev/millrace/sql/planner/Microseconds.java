@@ -1,5 +1,6 @@
 package dev.millrace.sql.planner;
 
+import org.antlr.v4.runtime.Token;
 import dev.millrace.records.ColumnType;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Operator;
@@ -83,6 +84,24 @@ final class Microseconds {
         Expr shifted = integer(Operator.ADD, micros, Scalars.integer(1_000 * SHIFT_MS + (roundsUp ? 999 : 0)));
         Expr millis = integer(Operator.DIVIDE, shifted, Scalars.integer(1_000));
         return Types.cast(integer(Operator.SUBTRACT, millis, Scalars.integer(SHIFT_MS)), type);
+    }
+
+    static Expr pastMillisecond(Expr micros) {
+        Expr shifted = integer(Operator.ADD, micros, Scalars.integer(1_000 * SHIFT_MS));
+        return integer(Operator.REMAINDER, shifted, Scalars.integer(1_000));
+    }
+
+    /** To a multiple of the step, which divides a millisecond. A half goes away from the origin. */
+    static Expr nearest(Expr micros, long step, long origin, Token place) {
+        if (micros instanceof Expr.LongLiteral constant) {
+            long half = step / 2 - (constant.value() < origin ? 1 : 0);
+            return Scalars.integer(Math.floorDiv(constant.value() + half, step) * step);
+        }
+        Expr isBefore = Comparisons.compare(Operator.LESS, micros, Scalars.integer(origin), place);
+        long half = 1_000 * SHIFT_MS + step / 2;
+        Expr added = Calls.choose(List.of(isBefore), List.of(Scalars.integer(half - 1), Scalars.integer(half)), place);
+        Expr steps = integer(Operator.DIVIDE, integer(Operator.ADD, micros, added), Scalars.integer(step));
+        return integer(Operator.SUBTRACT, times(steps, step), Scalars.integer(1_000 * SHIFT_MS));
     }
 
     private @Nullable Expr ofProduct(Expr left, Expr right) {
