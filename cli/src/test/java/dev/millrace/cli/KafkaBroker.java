@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -16,6 +18,7 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.InvalidMetadataException;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.Serializer;
@@ -108,6 +111,33 @@ final class KafkaBroker implements AutoCloseable {
                 admin,
                 topic.name(),
                 admin.createTopics(List.of(topic)).numPartitions(topic.name()).get());
+    }
+
+    /** With one partition, which Kafka compacts at once if the policy says so. */
+    static NewTopic cleanedAtOnce(String name, String policy, Map<String, String> more) {
+        Map<String, String> settings = new HashMap<>(more);
+        settings.putAll(Map.of("cleanup.policy", policy, "segment.ms", "1", "min.cleanable.dirty.ratio", "0"));
+        return new NewTopic(name, 1, (short) 1).configs(settings);
+    }
+
+    static String idOf(Admin admin, String topic) throws Exception {
+        return admin.describeTopics(List.of(topic))
+                .allTopicNames()
+                .get()
+                .get(topic)
+                .topicId()
+                .toString();
+    }
+
+    static void setPolicy(Admin admin, String topic, String policy) throws Exception {
+        set(admin, topic, "cleanup.policy", policy);
+    }
+
+    static void set(Admin admin, String topic, String setting, String value) throws Exception {
+        AlterConfigOp set = new AlterConfigOp(new ConfigEntry(setting, value), AlterConfigOp.OpType.SET);
+        admin.incrementalAlterConfigs(Map.of(new ConfigResource(ConfigResource.Type.TOPIC, topic), List.of(set)))
+                .all()
+                .get();
     }
 
     /** The controller answers before the broker has made them. A producer that writes meanwhile can lose its first batch. */

@@ -2,18 +2,13 @@ package dev.millrace.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.connector.Target;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import org.apache.kafka.clients.admin.AlterConfigOp;
-import org.apache.kafka.clients.admin.ConfigEntry;
-import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -25,14 +20,58 @@ class KafkaChangedTopicsTest extends KafkaFixture {
     void whatWasCompactedUnderAnEarlierPolicyIsNoRestore() throws Exception {
         client.sql("CREATE TABLE poles (id BIGINT PRIMARY KEY)");
 
-        assertThat(outputAfterCompaction("poles")).doesNotContain("--skip-lost");
+        assertThat(outputAfterCompaction("poles", Map.of(), "cleanup.policy", "delete"))
+                .doesNotContain("--skip-lost");
     }
 
     @Test
     void butAStreamIsToldOfIt() throws Exception {
         client.sql("CREATE STREAM pulses (id BIGINT)");
 
-        assertThat(outputAfterCompaction("pulses")).contains("compaction may have deleted rows of pulses");
+        assertThat(outputAfterCompaction("pulses", Map.of(), "cleanup.policy", "delete"))
+                .contains("compaction may have deleted rows of pulses");
+    }
+
+    @Test
+    void alsoIfItsLagHasBeenRaisedSince() throws Exception {
+        client.sql("CREATE STREAM surges (id BIGINT)");
+
+        assertThat(outputAfterCompaction("surges", Map.of(), "min.compaction.lag.ms", "3600000"))
+                .contains("compaction may have deleted rows of surges");
+    }
+
+    @Test
+    void andSoIsATableWhoseTombstonesAreNowKeptLonger() throws Exception {
+        client.sql("CREATE TABLE masts (id BIGINT PRIMARY KEY)");
+
+        assertThat(outputAfterCompaction("masts", Map.of("delete.retention.ms", "1"), "delete.retention.ms", "3600000"))
+                .contains("masts may keep rows that were deleted");
+    }
+
+    @Test
+    void eachLossToCompactionIsTold() throws Exception {
+        client.sql("CREATE STREAM dips (id BIGINT)");
+        KafkaBroker.create(admin, KafkaBroker.cleanedAtOnce("dips", "compact", Map.of()));
+        ChildJvm connector = connector("in", "dips", "--topic=dips", "--skip-lost");
+        connector.awaitOutput("Reading");
+
+        for (long round : List.of(1L, 2L)) {
+            int logged = connector.output().length();
+            connector.signal("STOP");
+            try (KafkaProducer<String, String> producer = broker.producer(Map.of())) {
+                // A fetch that is under way may still get this one.
+                long first = producer.send(new ProducerRecord<>("dips", "1", "{}"))
+                        .get()
+                        .offset();
+                awaitCompaction("dips", first + 5, () -> send("dips", 0, "1", "{}"));
+            }
+            send("dips", 0, "1", "{\"id\": " + round + "}");
+            pause(Target.REPORT_COVERS_MS);
+            connector.signal("CONT");
+            await(() -> Logs.column(client, "dips", "id").contains(round));
+
+            assertThat(connector.output().substring(logged)).contains("Going on from what is left");
+        }
     }
 
     /** The key's first row is behind several fetches from a meter whose clock is 10 s fast. */
@@ -102,29 +141,16 @@ class KafkaChangedTopicsTest extends KafkaFixture {
         return new ProducerRecord<>(topic, partition, time, key, "{\"id\": " + id + ", \"ts\": " + time + "}");
     }
 
-    /** Compaction takes the last message that was read and the next one, and is then turned off. */
-    private String outputAfterCompaction(String name) throws Exception {
-        KafkaBroker.create(
-                admin,
-                new NewTopic(name, 1, (short) 1)
-                        .configs(Map.of(
-                                "cleanup.policy", "compact", "segment.ms", "1", "min.cleanable.dirty.ratio", "0")));
+    /** Compaction takes the last message that was read and the next one, and a setting is then changed. */
+    private String outputAfterCompaction(String name, Map<String, String> first, String setting, String later)
+            throws Exception {
+        KafkaBroker.create(admin, KafkaBroker.cleanedAtOnce(name, "compact", first));
         send(name, 0, "1", "{\"id\": 1}");
         ChildJvm connector = connector("in", name, "--topic=" + name);
         await(() -> Logs.sizeOf(client, name) == 1);
         stopConnectors();
-        try (KafkaConsumer<String, String> consumer = broker.consumer(name)) {
-            await(() -> {
-                send(name, 0, "1", "{\"id\": 1}");
-                consumer.seekToBeginning(consumer.assignment());
-                var messages = consumer.poll(Duration.ofSeconds(1)).iterator();
-                return messages.hasNext() && messages.next().offset() > 1;
-            });
-        }
-        AlterConfigOp delete = new AlterConfigOp(new ConfigEntry("cleanup.policy", "delete"), AlterConfigOp.OpType.SET);
-        admin.incrementalAlterConfigs(Map.of(new ConfigResource(ConfigResource.Type.TOPIC, name), List.of(delete)))
-                .all()
-                .get();
+        awaitCompaction(name, 1, () -> send(name, 0, "1", "{\"id\": 1}"));
+        KafkaBroker.set(admin, name, setting, later);
 
         try (connector) {
             connector.start();

@@ -103,6 +103,18 @@ abstract class KafkaFixture {
         return values;
     }
 
+    /** Until the message at this offset is gone. Kafka compacts a segment only once a later one has been begun. */
+    void awaitCompaction(String topic, long offset, Runnable meanwhile) {
+        try (KafkaConsumer<String, String> consumer = broker.consumer(topic)) {
+            await(() -> {
+                meanwhile.run();
+                consumer.assignment().forEach(partition -> consumer.seek(partition, offset));
+                var messages = consumer.poll(Duration.ofSeconds(1)).iterator();
+                return messages.hasNext() && messages.next().offset() > offset;
+            });
+        }
+    }
+
     static void send(String topic, int partition, @Nullable String key, String... values) {
         try (KafkaProducer<String, String> producer = broker.producer(Map.of())) {
             Arrays.stream(values).forEach(value -> producer.send(new ProducerRecord<>(topic, partition, key, value)));
@@ -134,12 +146,7 @@ abstract class KafkaFixture {
     }
 
     static String idOf(String topic) throws Exception {
-        return admin.describeTopics(List.of(topic))
-                .allTopicNames()
-                .get()
-                .get(topic)
-                .topicId()
-                .toString();
+        return KafkaBroker.idOf(admin, topic);
     }
 
     static void createTopics(int partitions, String... names) throws Exception {

@@ -6,20 +6,15 @@ import dev.millrace.connector.Source;
 import dev.millrace.records.Condition;
 import dev.millrace.records.EncodedRows;
 import dev.millrace.records.wire.Bytes;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import org.apache.kafka.clients.admin.AlterConfigOp;
-import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -95,25 +90,12 @@ class KafkaInStopTest extends KafkaFixture {
     void aTombstoneThatWasCompactedAwayUnreadStopsTheConnector(String name, String firstPolicy, String next)
             throws Exception {
         client.sql("CREATE TABLE " + name + " (id INT PRIMARY KEY)");
-        NewTopic topic = new NewTopic(name, 1, (short) 1)
-                .configs(Map.of(
-                        "cleanup.policy",
-                        firstPolicy,
-                        "segment.ms",
-                        "1",
-                        "min.cleanable.dirty.ratio",
-                        "0",
-                        "delete.retention.ms",
-                        "1"));
+        NewTopic topic = KafkaBroker.cleanedAtOnce(name, firstPolicy, Map.of("delete.retention.ms", "1"));
         KafkaBroker.create(admin, topic);
         send(name, 0, "1", "{\"id\": 1}");
         try (ChildJvm first = connector("in", name, "--topic=" + name)) {
             await(() -> Logs.sizeOf(client, name) > 0);
-            AlterConfigOp compact =
-                    new AlterConfigOp(new ConfigEntry("cleanup.policy", "compact"), AlterConfigOp.OpType.SET);
-            admin.incrementalAlterConfigs(Map.of(new ConfigResource(ConfigResource.Type.TOPIC, name), List.of(compact)))
-                    .all()
-                    .get();
+            KafkaBroker.setPolicy(admin, name, "compact");
             connectors.remove(first);
         }
         List<String> command = new ArrayList<>(List.of("in", name, "--topic=" + next));
@@ -123,14 +105,7 @@ class KafkaInStopTest extends KafkaFixture {
             command.addAll(List.of("--continues=" + idOf(name), "--offsets=1"));
         }
         send(next, 0, "1", new String[] {null});
-        try (KafkaConsumer<String, String> consumer = broker.consumer(next)) {
-            await(() -> {
-                send(next, 0, "2", "{\"id\": 2}");
-                consumer.seekToBeginning(consumer.assignment());
-                var messages = consumer.poll(Duration.ofSeconds(1)).iterator();
-                return messages.hasNext() && messages.next().offset() > 1;
-            });
-        }
+        awaitCompaction(next, 1, () -> send(next, 0, "2", "{\"id\": 2}"));
 
         assertFails(run(command.toArray(String[]::new)), name + " may keep rows that were deleted");
         command.add("--skip-lost");

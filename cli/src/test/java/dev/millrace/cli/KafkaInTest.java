@@ -10,15 +10,12 @@ import dev.millrace.records.wire.Bytes;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
@@ -102,11 +99,8 @@ class KafkaInTest extends KafkaFixture {
     @Test
     void aCompactedTopicFillsATable() throws Exception {
         client.sql("CREATE TABLE sites (id INT, name VARCHAR, PRIMARY KEY (id))");
-        NewTopic topic = new NewTopic("sites", 1, (short) 1)
-                .configs(Map.of("cleanup.policy", "compact", "segment.ms", "1", "min.cleanable.dirty.ratio", "0"));
-        KafkaBroker.create(admin, topic);
-        try (KafkaProducer<String, String> producer = broker.producer(Map.of());
-                KafkaConsumer<String, String> consumer = broker.consumer("sites")) {
+        KafkaBroker.create(admin, KafkaBroker.cleanedAtOnce("sites", "compact", Map.of()));
+        try (KafkaProducer<String, String> producer = broker.producer(Map.of())) {
             producer.send(new ProducerRecord<>("sites", "1", "{\"id\": 1, \"name\": \"old\"}"))
                     .get();
             producer.send(new ProducerRecord<>("sites", "1", "{\"id\": 1, \"name\": \"new\"}"))
@@ -114,12 +108,8 @@ class KafkaInTest extends KafkaFixture {
             pause(5);
             producer.send(new ProducerRecord<>("sites", "2", "{\"name\": \"keyless\"}"))
                     .get();
-            await(() -> {
-                consumer.seekToBeginning(consumer.assignment());
-                var messages = consumer.poll(Duration.ofSeconds(1)).iterator();
-                return messages.hasNext() && messages.next().offset() > 0;
-            });
         }
+        awaitCompaction("sites", 0, () -> {});
         connector("in", "sites", "--topic=sites");
         await(() -> Logs.sizeOf(client, "sites") > 0 && Logs.sizeOf(client, "sites_rejected") > 0);
         assertThat(Logs.column(client, "sites", "name")).containsExactly("new");

@@ -8,12 +8,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.apache.kafka.clients.admin.AlterConfigOp;
-import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -52,12 +49,7 @@ class KafkaOutStopTest extends KafkaFixture {
         client.sql("CREATE STREAM thinned (id BIGINT); CREATE QUERY all_thinned AS SELECT id FROM thinned");
         ChildJvm running = connector("out", "all_thinned", "--topic=thinned");
         running.awaitOutput("Writing to");
-        AlterConfigOp compact =
-                new AlterConfigOp(new ConfigEntry("cleanup.policy", "compact,delete"), AlterConfigOp.OpType.SET);
-        admin.incrementalAlterConfigs(
-                        Map.of(new ConfigResource(ConfigResource.Type.TOPIC, "thinned"), List.of(compact)))
-                .all()
-                .get();
+        KafkaBroker.setPolicy(admin, "thinned", "compact,delete");
         running.assertExits(1, "only each query's last row");
         assertFails(run("out", "all_thinned", "--topic=thinned"), "only each query's last row");
     }

@@ -21,6 +21,8 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -32,6 +34,26 @@ class KafkaOutageTest {
 
     @TempDir
     Path dir;
+
+    private int port;
+    private LocalCluster cluster;
+    private URI url;
+    private MillraceClient client;
+
+    @BeforeEach
+    void start() throws Exception {
+        port = FreePorts.inARow(5);
+        cluster = new LocalCluster(dir.resolve("cluster"), 1, port, null, List.of());
+        cluster.start();
+        url = cluster.nodes().get(0).url();
+        client = MillraceClient.connect(List.of(url));
+    }
+
+    @AfterEach
+    void stop() {
+        client.close();
+        cluster.stop();
+    }
 
     /** Until Kafka gives the dead follower up, after its default of 9 s, the leader holds the message back and says that there is none. */
     @Test
@@ -47,13 +69,8 @@ class KafkaOutageTest {
 
     @Test
     void topicsThatAreCreatedWhileABrokerIsDownHaveACopyOnIt() throws Exception {
-        int port = FreePorts.inARow(5);
-        LocalCluster cluster = new LocalCluster(dir.resolve("cluster"), 1, port, null, List.of());
-        cluster.start();
-        URI url = cluster.nodes().get(0).url();
         try (KafkaBroker broker = new KafkaBroker(dir, port + 2);
-                Admin admin = broker.admin();
-                MillraceClient client = MillraceClient.connect(List.of(url))) {
+                Admin admin = broker.admin()) {
             broker.addSecond(Files.createDirectory(dir.resolve("second")), port + 4)
                     .close();
             awaitOneBroker(admin);
@@ -67,28 +84,21 @@ class KafkaOutageTest {
                             .values())
                     .allSatisfy(topic ->
                             assertThat(topic.partitions().get(0).replicas()).hasSize(2));
-        } finally {
-            cluster.stop();
         }
     }
 
     /** The first row lies unread on a broker that is down, while the second goes to a new partition. */
     @Test
     void aKeyThatLeavesAPartitionWithNoLeaderKeepsItsOrder() throws Exception {
-        int port = FreePorts.inARow(5);
-        LocalCluster cluster = new LocalCluster(dir.resolve("cluster"), 1, port, null, List.of());
-        cluster.start();
-        URI url = cluster.nodes().get(0).url();
         try (KafkaBroker broker = new KafkaBroker(dir, port + 2);
                 ChildJvm second = broker.addSecond(Files.createDirectory(dir.resolve("second")), port + 4);
                 Admin admin = broker.admin();
-                MillraceClient client = MillraceClient.connect(List.of(url));
                 KafkaProducer<String, String> producer = broker.producer(Map.of())) {
             client.sql("CREATE STREAM s (ts TIMESTAMP)");
             KafkaBroker.create(admin, new NewTopic("t", Map.of(0, List.of(2))));
             send(producer, 0, 0).get();
-            try (ChildJvm in = startConnector(url, broker)) {
-                awaitRows(client, 1, in);
+            try (ChildJvm in = startConnector(broker)) {
+                awaitRows(1, in);
                 kill(in);
                 send(producer, 0, 1).get();
                 kill(second);
@@ -103,33 +113,65 @@ class KafkaOutageTest {
                     Thread.sleep(50);
                 }
                 second.start();
-                awaitRows(client, 3, in);
+                awaitRows(3, in);
             }
             assertThat(Logs.column(client, "s", "ts")).containsExactly(YEAR_2020, YEAR_2020 + 1000, YEAR_2020 + 2000);
-        } finally {
-            cluster.stop();
+        }
+    }
+
+    /** Where compaction ended cannot be asked of a partition that has no leader. Later no broker can say the policy. */
+    @Test
+    void aPolicyThatChangesWhileABrokerIsDownHoldsNoOtherPartitionUp() throws Exception {
+        try (KafkaBroker broker = new KafkaBroker(dir, port + 2);
+                ChildJvm second = broker.addSecond(Files.createDirectory(dir.resolve("second")), port + 4);
+                Admin admin = broker.admin();
+                KafkaProducer<String, String> producer = broker.producer(Map.of())) {
+            client.sql("CREATE STREAM s (ts TIMESTAMP)");
+            KafkaBroker.create(
+                    admin,
+                    new NewTopic("t", Map.of(0, List.of(1), 1, List.of(2)))
+                            .configs(Map.of("cleanup.policy", "compact")));
+            producer.send(new ProducerRecord<>("t", 1, "key", "{\"ts\": " + YEAR_2020 + "}"))
+                    .get();
+            try (ChildJvm in = startConnector(broker)) {
+                awaitRows(1, in);
+                String source = "kafka:" + KafkaBroker.idOf(admin, "t");
+                kill(second);
+                awaitOneBroker(admin);
+                KafkaBroker.setPolicy(admin, "t", "delete");
+                while (!client.position("s", source + ":0:compacted").join().equals("0")) {
+                    assertThat(in.output()).doesNotContain("listOffsets");
+                    in.assertAlive();
+                    Thread.sleep(50);
+                }
+                send(producer, 0, 1).get();
+                awaitRows(2, in);
+                assertThat(client.position("s", source + ":1:compacted").join())
+                        .isEqualTo(Long.toString(Long.MAX_VALUE));
+
+                broker.killAndRestart();
+                second.start();
+                send(producer, 1, 2).get();
+                awaitRows(3, in);
+            }
+            assertThat(Logs.column(client, "s", "ts")).containsExactly(YEAR_2020, YEAR_2020 + 1000, YEAR_2020 + 2000);
         }
     }
 
     /** The broker comes back with another message at the same offset and epoch. The connector is paused, so it sees no outage. */
     @Test
     void aRunningConnectorStopsIfItsBrokerIsRestoredFromACopy() throws Exception {
-        int port = FreePorts.inARow(4);
-        LocalCluster cluster = new LocalCluster(dir.resolve("cluster"), 1, port, null, List.of());
-        cluster.start();
-        URI url = cluster.nodes().get(0).url();
         Path segment = dir.resolve("broker/t-0/00000000000000000000.log");
         try (KafkaBroker broker = new KafkaBroker(dir, port + 2);
                 Admin admin = broker.admin();
-                MillraceClient client = MillraceClient.connect(List.of(url));
                 KafkaProducer<String, String> producer = broker.producer(Map.of("enable.idempotence", false))) {
             client.sql("CREATE STREAM s (ts TIMESTAMP)");
             KafkaBroker.create(admin, new NewTopic("t", 1, (short) 1));
             KafkaBroker.create(admin, new NewTopic("other", 1, (short) 1));
             send(producer, 0, 0).get();
             producer.send(new ProducerRecord<>("other", "{}")).get();
-            try (ChildJvm in = startConnector(url, broker)) {
-                awaitRows(client, 1, in);
+            try (ChildJvm in = startConnector(broker)) {
+                awaitRows(1, in);
                 in.signal("STOP");
                 Files.copy(dir.resolve("broker/other-0").resolve(segment.getFileName()), segment, REPLACE_EXISTING);
                 broker.killAndRestart();
@@ -142,8 +184,6 @@ class KafkaOutageTest {
                 }
                 in.assertExits(1, "--skip-lost");
             }
-        } finally {
-            cluster.stop();
         }
     }
 
@@ -157,7 +197,7 @@ class KafkaOutageTest {
         }
     }
 
-    private ChildJvm startConnector(URI url, KafkaBroker broker) {
+    private ChildJvm startConnector(KafkaBroker broker) {
         return new ChildJvm(
                 dir.resolve("in.log"),
                 Millrace.class.getName(),
@@ -171,32 +211,25 @@ class KafkaOutageTest {
 
     private void assertNoRowIsLate(Consumer<ChildJvm> fault, String... followerSettings) throws Exception {
         System.setProperty("org.slf4j.simpleLogger.log.org.apache.kafka", "error");
-        int port = FreePorts.inARow(5);
-        LocalCluster cluster = new LocalCluster(dir.resolve("cluster"), 1, port, null, List.of());
-        cluster.start();
-        URI url = cluster.nodes().get(0).url();
         try (KafkaBroker broker = new KafkaBroker(dir, port + 2, "broker.session.timeout.ms=9000");
                 ChildJvm follower =
                         broker.addSecond(Files.createDirectory(dir.resolve("second")), port + 4, followerSettings);
                 Admin admin = broker.admin();
-                MillraceClient client = MillraceClient.connect(List.of(url));
                 KafkaProducer<String, String> producer = broker.producer(Map.of());
                 KafkaProducer<String, String> heldUp = broker.producer(Map.of())) {
             client.sql("CREATE STREAM s (ts TIMESTAMP, WATERMARK FOR ts AS ts)");
             createTopic(admin);
             send(producer, 0, 0).get();
             send(heldUp, 1, 0).get();
-            try (ChildJvm in = startConnector(url, broker)) {
-                awaitRows(client, 2, in);
+            try (ChildJvm in = startConnector(broker)) {
+                awaitRows(2, in);
                 fault.accept(follower);
                 send(producer, 0, 2).get();
                 send(heldUp, 1, 1).get();
                 send(heldUp, 1, 2).get();
-                awaitRows(client, 5, in);
+                awaitRows(5, in);
             }
             assertThat(Logs.column(client, "s_late", "ts")).isEmpty();
-        } finally {
-            cluster.stop();
         }
     }
 
@@ -217,7 +250,7 @@ class KafkaOutageTest {
                 new ProducerRecord<>("t", partition, null, "{\"ts\": " + (YEAR_2020 + 1000L * second) + "}"));
     }
 
-    private static void awaitRows(MillraceClient client, int count, ChildJvm connector) throws InterruptedException {
+    private void awaitRows(int count, ChildJvm connector) throws InterruptedException {
         while (Logs.sizeOf(client, "s") < count) {
             connector.assertAlive();
             Thread.sleep(10);

@@ -9,6 +9,9 @@ import java.util.function.Consumer;
 
 /** The stream or table that a connector fills, and its companion for the messages that give no row. */
 public final class Target {
+    /** A report of a loss surely covers so much time after it. */
+    public static final long REPORT_COVERS_MS = 1000;
+
     /** About as many bytes of messages go in one request. */
     public static final int REQUEST_BYTES = 4 << 20;
 

@@ -50,6 +50,11 @@ final class CompactedOffsets {
         }
     }
 
+    /** Whether it may not see the topic's settings. */
+    boolean wasDenied() {
+        return wasDenied;
+    }
+
     boolean include(TopicPartition partition, long offset) {
         lookAtPolicy();
         String bound = bounds.get(partition.partition()).position();
@@ -67,6 +72,7 @@ final class CompactedOffsets {
         List<TopicPartition> changed = topic.firstPartitions(bounds.size()).stream()
                 .filter(each -> bounds.get(each.partition()).position().equals(NOT_YET_WRITTEN) != isCompacted)
                 .toList();
+        changed = isCompacted || changed.isEmpty() ? changed : withLeaders(changed);
         Map<TopicPartition, Long> ends = isCompacted || changed.isEmpty()
                 ? Map.of()
                 : Topics.endOffsets(topic.admin(), changed, IsolationLevel.READ_UNCOMMITTED);
@@ -75,5 +81,14 @@ final class CompactedOffsets {
                         .move(Source.NO_ROWS, Long.toString(ends.getOrDefault(each, Long.MAX_VALUE))))
                 .toList());
         dueAtNanos = System.nanoTime() + RECHECK_NANOS;
+    }
+
+    /** Any other has no known end, and counts as compacted until it has. */
+    private List<TopicPartition> withLeaders(List<TopicPartition> some) {
+        return topic.partitions().stream()
+                .filter(Topics::hasLeader)
+                .map(led -> new TopicPartition(topic.name(), led.partition()))
+                .filter(some::contains)
+                .toList();
     }
 }

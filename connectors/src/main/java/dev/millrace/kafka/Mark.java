@@ -1,8 +1,11 @@
 package dev.millrace.kafka;
 
 import dev.millrace.connector.ConnectorFailure;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
 
 /**
  * A source's position in a partition, stored as two numbers with a space between.
@@ -44,5 +47,11 @@ record Mark(long offset, int detail) {
 
     String text() {
         return equals(NONE) ? "" : offset + " " + detail;
+    }
+
+    /** @param marks by partition */
+    static boolean allReach(IntFunction<Mark> marks, Map<TopicPartition, Long> ends) {
+        return ends.entrySet().stream()
+                .allMatch(end -> marks.apply(end.getKey().partition()).offset() >= end.getValue());
     }
 }

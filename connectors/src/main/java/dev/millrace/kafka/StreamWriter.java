@@ -126,6 +126,11 @@ final class StreamWriter {
         return new Source(rows, source + ":" + partition + ":compacted");
     }
 
+    /** For a {@link LeastSetting}. */
+    Source sparedFor() {
+        return new Source(rows, source + ":spared-for");
+    }
+
     LastMessages lastMessages() {
         return lastMessages;
     }

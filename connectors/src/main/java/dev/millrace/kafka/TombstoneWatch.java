@@ -22,11 +22,10 @@ final class TombstoneWatch {
 
     private final SourceTopic topic;
     private final Source readThrough;
+    private final LeastSetting retention;
     private final LongSupplier clusterTimeMs;
 
-    /** The least that the topic has had since this began. */
-    private long retentionMs = Long.MAX_VALUE;
-
+    private long retentionMs;
     private long lookedAtMs;
 
     /** Where the partitions ended at {@link #askedAtMs}. Empty while no note is due. */
@@ -34,7 +33,8 @@ final class TombstoneWatch {
 
     private long askedAtMs;
 
-    private TombstoneWatch(SourceTopic topic, Source readThrough, LongSupplier clusterTimeMs) {
+    private TombstoneWatch(SourceTopic topic, Source readThrough, LeastSetting retention, LongSupplier clusterTimeMs) {
+        this.retention = retention;
         this.topic = topic;
         this.readThrough = readThrough;
         this.clusterTimeMs = clusterTimeMs;
@@ -44,8 +44,10 @@ final class TombstoneWatch {
      * When the topic is new to it, the table has no row that an earlier tombstone could delete. Otherwise a missing time may be any, since
      * release 0.4.0 noted none unless the topic was compacted.
      */
-    static TombstoneWatch load(SourceTopic topic, Source readThrough, boolean isNew, LongSupplier clusterTimeMs) {
-        TombstoneWatch watch = new TombstoneWatch(topic, readThrough, clusterTimeMs);
+    static TombstoneWatch load(
+            SourceTopic topic, Source readThrough, Source spared, boolean isNew, LongSupplier clusterTimeMs) {
+        LeastSetting retention = new LeastSetting(topic, TopicConfig.DELETE_RETENTION_MS_CONFIG, spared);
+        TombstoneWatch watch = new TombstoneWatch(topic, readThrough, retention, clusterTimeMs);
         watch.lookAtSettings();
         Brokers.await(readThrough.load());
         if (readThrough.position().isEmpty()) {
@@ -68,14 +70,13 @@ final class TombstoneWatch {
 
     /** Call it every few seconds. */
     void follow(List<TopicPartition> partitions, IntFunction<Mark> marks) {
+        retention.follow(partitions, marks);
         lookAtSettings();
         if (ends.isEmpty() && ageMs() > retentionMs / NOTES_IN_RETENTION) {
             askedAtMs = clusterTimeMs.getAsLong();
             ends = Topics.endOffsets(topic.admin(), partitions, IsolationLevel.READ_COMMITTED);
         }
-        if (!ends.isEmpty()
-                && ends.entrySet().stream()
-                        .allMatch(end -> marks.apply(end.getKey().partition()).offset() >= end.getValue())) {
+        if (!ends.isEmpty() && Mark.allReach(marks, ends)) {
             ends = Map.of();
             note(askedAtMs);
         }
@@ -83,8 +84,7 @@ final class TombstoneWatch {
 
     private void lookAtSettings() {
         if (Math.abs(clusterTimeMs.getAsLong() - lookedAtMs) > RECHECK_MS) {
-            String retention = Topics.setting(topic.admin(), topic.name(), TopicConfig.DELETE_RETENTION_MS_CONFIG);
-            retentionMs = Math.min(retentionMs, Long.parseLong(retention));
+            retentionMs = retention.lookUpMs();
             lookedAtMs = clusterTimeMs.getAsLong();
         }
     }

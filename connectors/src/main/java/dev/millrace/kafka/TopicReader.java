@@ -150,11 +150,16 @@ final class TopicReader {
         compacted.load(feeds.size());
         keyMoves.load();
         tombstones = schema.isTable()
-                ? TombstoneWatch.load(topic, writer.readThrough(), isNew, writer::clusterTimeMs)
+                ? TombstoneWatch.load(topic, writer.readThrough(), writer.sparedFor(), isNew, writer::clusterTimeMs)
                 : null;
-        compaction = schema.isTable() ? null : new CompactionWatch(topic, compacted, writer::clusterTimeMs);
+        compaction = schema.isTable()
+                ? null
+                : new CompactionWatch(topic, compacted, writer.sparedFor(), writer::clusterTimeMs);
         markNewPartitions();
         writer.adoptTopic();
+        if (compaction != null) {
+            compaction.follow(topic.firstPartitions(feeds.size()), writer::mark);
+        }
         Watermark rule = schema.watermark();
         progress = rule == null ? null : Progress.of(rule, feeds);
         mergeAfresh();
@@ -178,7 +183,7 @@ final class TopicReader {
     /** Of the quiet partitions, one that has no leader must not hold up the others. */
     private void checkForRestore(ConsumerRecords<byte[], byte[]> polled, List<TopicPartitionInfo> quiet) {
         List<TopicPartition> led = quiet.stream()
-                .filter(TopicReader::hasLeader)
+                .filter(Topics::hasLeader)
                 .map(partition -> feeds.get(partition.partition()).partition)
                 .toList();
         for (TopicPartition partition : restores.restored(polled, led)) {
@@ -244,7 +249,9 @@ final class TopicReader {
                 report(showsProgress);
                 writer.whileBusy(compacted::follow);
                 if (tombstones != null) {
-                    tombstones.follow(feeds.stream().map(feed -> feed.partition).toList(), writer::mark);
+                    tombstones.follow(topic.firstPartitions(feeds.size()), writer::mark);
+                } else if (compaction != null) {
+                    compaction.follow(topic.firstPartitions(feeds.size()), writer::mark);
                 }
             }
         }
@@ -261,7 +268,7 @@ final class TopicReader {
         long clusterTimeMs = writer.clusterTimeMs();
         long nowNanos = System.nanoTime();
         nextLookNanos = nowNanos + progress.lookEveryNanos();
-        if (partitions.stream().allMatch(TopicReader::hasLeader)) {
+        if (partitions.stream().allMatch(Topics::hasLeader)) {
             Map<TopicPartition, Long> ends = Topics.endOffsets(
                     topic.admin(), topic.firstPartitions(feeds.size()), IsolationLevel.READ_UNCOMMITTED);
             progress.onEnds(new Ends(ends, nowNanos), clusterTimeMs);
@@ -275,11 +282,11 @@ final class TopicReader {
     private Optional<Ends> endsToMergeBy(List<TopicPartitionInfo> partitions, boolean isTable) {
         long nowNanos = System.nanoTime();
         boolean keysMove = nowNanos - keysMoveUntilNanos < 0;
-        if (keysMove && !partitions.stream().allMatch(TopicReader::hasLeader)) {
+        if (keysMove && !partitions.stream().allMatch(Topics::hasLeader)) {
             return Optional.empty();
         }
         List<TopicPartition> asked = partitions.stream()
-                .filter(partition -> isTable || hasLeader(partition))
+                .filter(partition -> isTable || Topics.hasLeader(partition))
                 .map(partition -> feeds.get(partition.partition()).partition)
                 .toList();
         boolean awaitsTransactions = isTable || keysMove;
@@ -289,10 +296,6 @@ final class TopicReader {
                 awaitsTransactions ? IsolationLevel.READ_UNCOMMITTED : IsolationLevel.READ_COMMITTED));
         feeds.forEach(feed -> ends.putIfAbsent(feed.partition, feed.fetchedUpTo()));
         return Optional.of(new Ends(ends, nowNanos));
-    }
-
-    private static boolean hasLeader(TopicPartitionInfo partition) {
-        return partition.leader() != null && !partition.leader().isEmpty();
     }
 
     private ConsumerRecords<byte[], byte[]> poll(long waitMs) {
@@ -360,11 +363,9 @@ final class TopicReader {
         }
         String doubt = compaction == null ? null : compaction.doubtAbout(feed.partition, offset);
         if (compaction != null && doubt != null) {
-            onLoss(
-                    feed.partition + " has a hole at offset " + offset + ", where compaction may have deleted rows of "
-                            + job.stream() + ". " + doubt,
-                    "what is left");
-            compaction.onSkipped();
+            String loss = feed.partition + " has a hole at offset " + offset
+                    + ", where compaction may have deleted rows of " + job.stream() + ". " + doubt;
+            compaction.skip(feed.partition, () -> onLoss(loss, "what is left"));
         }
     }
 

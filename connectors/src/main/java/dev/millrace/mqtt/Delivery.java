@@ -2,6 +2,7 @@ package dev.millrace.mqtt;
 
 import dev.millrace.connector.Outage;
 import dev.millrace.connector.SoleWriter;
+import dev.millrace.connector.Target;
 import dev.millrace.mqtt.Bookmark.Receipt;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -41,8 +42,6 @@ final class Delivery {
 
     /** MQTT marks no end of what is resent. To give up too soon would repeat a message, and never lose one. */
     private static final int QUIET_TAKES = 12;
-
-    static final long REPORT_COVERS_MS = 1000;
 
     private final Feed feed;
     private final Ledger ledger;
@@ -269,7 +268,7 @@ final class Delivery {
             ledger.tellOfLoss("The broker has skipped " + missing + " packet ids. It has dropped at least so many"
                     + " messages, as when its queue is full, or it has restarted from an older save");
             missing = 0;
-            reportCoversUntil = ledger.savedAt() + REPORT_COVERS_MS;
+            reportCoversUntil = ledger.savedAt() + Target.REPORT_COVERS_MS;
         }
     }
 

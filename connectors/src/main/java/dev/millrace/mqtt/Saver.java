@@ -123,7 +123,7 @@ final class Saver implements Delivery.Ledger {
             return;
         }
         store(session);
-        if (savedAt - session.losingSince() > Delivery.REPORT_COVERS_MS) {
+        if (savedAt - session.losingSince() > Target.REPORT_COVERS_MS) {
             report(session.losingSince());
         }
         store(session.losingSince(0));

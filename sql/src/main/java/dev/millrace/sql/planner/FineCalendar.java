@@ -1,11 +1,11 @@
 package dev.millrace.sql.planner;
 
-import dev.millrace.sql.plan.Scalar;
-import dev.millrace.sql.plan.TimeFormat;
 import dev.millrace.records.ColumnType;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Operator;
+import dev.millrace.sql.plan.Scalar;
 import dev.millrace.sql.plan.TimeField;
+import dev.millrace.sql.plan.TimeFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -28,7 +28,8 @@ record FineCalendar(Flavours flavours) {
         return switch (function) {
             case "DATE_PART" -> extract(Scalars.constant(arguments.get(0), "field", place), arguments.get(1), place);
             case "DATE_BIN" -> bin(arguments.get(0), arguments.get(1), arguments.get(2), call, place);
-            case "TO_CHAR" -> format(arguments.get(0), Scalars.constant(arguments.get(1), "format", place), call, place);
+            case "TO_CHAR" ->
+                format(arguments.get(0), Scalars.constant(arguments.get(1), "format", place), call, place);
             case "DATE_TRUNC" ->
                 arguments.get(0) instanceof Expr.TextLiteral unit
                                 && TimeField.named(unit.value()) == TimeField.MICROSECOND

@@ -1,6 +1,5 @@
 package dev.millrace.sql.planner;
 
-import org.antlr.v4.runtime.Token;
 import dev.millrace.records.ColumnType;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Operator;
@@ -11,6 +10,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.antlr.v4.runtime.Token;
 import org.jspecify.annotations.Nullable;
 
 /** Computes a time or an interval in microseconds, as PostgreSQL does, where some part of it is rounded to the millisecond. */
