@@ -1,5 +1,6 @@
 package dev.millrace.cli;
 
+import com.hivemq.client.mqtt.mqtt5.message.subscribe.Mqtt5RetainHandling;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hivemq.client.mqtt.datatypes.MqttQos;
@@ -96,11 +97,12 @@ final class Mosquitto implements AutoCloseable {
         beginSession(clientId);
     }
 
+    /** It has nothing waiting, as if it had read the retained messages. */
     void beginSession(String clientId, String... topics) {
         Mqtt5BlockingClient client = builder().identifier(clientId).buildBlocking();
         client.connectWith().noSessionExpiry().send();
         for (String topic : topics) {
-            client.subscribeWith().topicFilter(topic).qos(MqttQos.AT_LEAST_ONCE).send();
+            client.subscribeWith().topicFilter(topic).qos(MqttQos.AT_LEAST_ONCE).retainHandling(Mqtt5RetainHandling.DO_NOT_SEND).send();
         }
         client.disconnect();
     }

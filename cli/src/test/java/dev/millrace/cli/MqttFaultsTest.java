@@ -289,12 +289,7 @@ class MqttFaultsTest extends MqttFixture {
         broker.publish("meters/1", "{}", "bad", "{}");
         await(() -> Logs.sizeOf(client, stream) == 2);
         connector.stop();
-        String position = client.position(stream, "mqtt:site").join();
-        client.producer(stream)
-                .send(
-                        Source.NO_ROWS,
-                        new Condition.Move("mqtt:site", position, position.split("/", -1)[0] + "/earlier"))
-                .join();
+        writePositionAsAnEarlierRelease(stream);
         connector.start();
         broker.publish("meters/1", "worse");
 

@@ -1,5 +1,7 @@
 package dev.millrace.cli;
 
+import dev.millrace.connector.Source;
+import dev.millrace.records.Condition;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.millrace.cli.local.LocalCluster;
@@ -74,6 +76,12 @@ abstract class MqttFixture {
     }
 
     ChildJvm connect(String stream, String url, String... options) throws IOException {
+        ChildJvm connector = launch(dir, cluster, stream, url, options);
+        connectors.add(connector);
+        return connector;
+    }
+
+    static ChildJvm launch(Path dir, LocalCluster cluster, String stream, String url, String... options) throws IOException {
         String nodes =
                 cluster.nodes().stream().map(node -> node.url().toString()).collect(Collectors.joining(","));
         String[] command = Stream.concat(
@@ -87,8 +95,15 @@ abstract class MqttFixture {
                                 "--timeout=60"),
                         Stream.of(options))
                 .toArray(String[]::new);
-        connectors.add(new ChildJvm(Files.createTempFile(dir, stream, ".log"), Millrace.class.getName(), command));
-        return connectors.get(connectors.size() - 1);
+        return new ChildJvm(Files.createTempFile(dir, stream, ".log"), Millrace.class.getName(), command);
+    }
+
+    /** Leaves of the position of the session "site" only what release 0.4.0 writes. */
+    static void writePositionAsAnEarlierRelease(String stream) {
+        String position = client.position(stream, "mqtt:site").join();
+        client.producer(stream)
+                .send(Source.NO_ROWS, new Condition.Move("mqtt:site", position, position.split("/", -1)[0] + "/earlier"))
+                .join();
     }
 
     void await(BooleanSupplier condition) {

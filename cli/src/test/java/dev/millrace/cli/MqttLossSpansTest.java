@@ -72,12 +72,7 @@ class MqttLossSpansTest extends MqttFixture {
                 Stream.concat(Stream.of("--client-id=site"), Stream.of(options)).toArray(String[]::new));
         connector.awaitOutput("Reading");
         connector.stop();
-        String position = client.position(stream, "mqtt:site").join();
-        client.producer(stream)
-                .send(
-                        Source.NO_ROWS,
-                        new Condition.Move("mqtt:site", position, position.split("/", -1)[0] + "/earlier"))
-                .join();
+        writePositionAsAnEarlierRelease(stream);
         return connector;
     }
 
