@@ -7,7 +7,8 @@
 **Cause.** A minute's quiet was meant for the log. It then held for reports too, though one covers only about 3 s.
 
 **Fix.** A hole passes in silence only if it lies before its partition's end at an earlier report, or is met within a second of one.
+A first fix judged only each fetch's first hole, and a tester showed that an old one there hid a new one behind it. So the search begins at that end.
 
 **Cost.** With `--skip-lost`, a compacted topic that is written in transactions and has no `min.compaction.lag.ms` is reported up to once a second.
 
-**Test.** `KafkaChangedTopicsTest.eachLossToCompactionIsTold`.
+**Tests.** `KafkaChangedTopicsTest.eachLossToCompactionIsTold` and `PartitionFeedTest`.

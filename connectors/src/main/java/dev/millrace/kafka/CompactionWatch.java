@@ -53,10 +53,15 @@ final class CompactionWatch {
         toldUntilNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(Target.REPORT_COVERS_MS);
     }
 
+    /** A hole before this offset has been told of. */
+    long toldUpTo(TopicPartition partition) {
+        return toldUpTo.getOrDefault(partition, 0L);
+    }
+
     /** Null if nothing can have been deleted there. Otherwise, what would let such a hole pass in future. */
     @Nullable
     String doubtAbout(TopicPartition partition, long hole) {
-        if (System.nanoTime() - toldUntilNanos < 0 || hole < toldUpTo.getOrDefault(partition, 0L)) {
+        if (System.nanoTime() - toldUntilNanos < 0) {
             return null;
         }
         try {

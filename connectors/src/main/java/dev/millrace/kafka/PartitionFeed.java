@@ -144,13 +144,13 @@ final class PartitionFeed {
         return next < messages.size();
     }
 
-    /** The first offset before {@code after} that gave no message. Call it before they are taken. */
-    OptionalLong firstHole(List<ConsumerRecord<byte[], byte[]>> fetched, Mark after) {
-        int whole = 0;
-        while (whole < fetched.size() && fetched.get(whole).offset() == end.offset() + whole) {
-            whole++;
+    /** The first offset from {@code from} on, and before {@code after}, that gave no message. Call it before they are taken. */
+    OptionalLong firstHole(List<ConsumerRecord<byte[], byte[]>> fetched, long from, Mark after) {
+        long expected = Math.max(from, end.offset());
+        for (ConsumerRecord<byte[], byte[]> message : fetched) {
+            expected += message.offset() == expected ? 1 : 0;
         }
-        return end.offset() + whole < after.offset() ? OptionalLong.of(end.offset() + whole) : OptionalLong.empty();
+        return expected < after.offset() ? OptionalLong.of(expected) : OptionalLong.empty();
     }
 
     /** Whether its first message is ready for its turn. */

@@ -323,7 +323,9 @@ final class TopicReader {
         long nowNanos = System.nanoTime();
         polled.nextOffsets().forEach((partition, next) -> {
             PartitionFeed feed = feeds.get(partition.partition());
-            feed.firstHole(polled.records(partition), Mark.of(next)).ifPresent(offset -> onHole(feed, offset));
+            long untoldFrom = compaction == null ? 0 : compaction.toldUpTo(partition);
+            feed.firstHole(polled.records(partition), untoldFrom, Mark.of(next))
+                    .ifPresent(offset -> onHole(feed, offset));
             feed.take(job.decode(polled.records(partition), schema), Mark.of(next), schema, watermark, nowMs, nowNanos);
         });
         feeds.forEach(feed -> feed.endOverdueDoubt(nowNanos));
