@@ -9,6 +9,8 @@
 **Fix.** The planner splits a format at `US` and `FF4` to `FF6`, and joins the further digits on as text. A cast of a time or an interval rounds its microseconds, whatever it was computed from. As in PostgreSQL, a half goes away from the year 2000.
 Both use operators that the engine had already, and hold for what is created from level 8.
 
+The first fix kept all the microseconds of a constant that was cast to 4 or 5 digits, and a tester showed that a session's zone did not move them. It now keeps only those past the millisecond, as any constant does.
+
 **Cost.** Such a cast has a larger plan. Ten of them inside each other pass the limit on a plan's terms.
 
-**Tests.** `FineTimesTest.soDoAFormatAndAConstantsCast` and `soDoesWhateverIsComputedFromIt`.
+**Tests.** `FineTimesTest.soDoAFormatAndAConstantsCast` and `soDoesWhateverIsComputedFromIt`, and a line of `postgres-answers-in-berlin.txt`.

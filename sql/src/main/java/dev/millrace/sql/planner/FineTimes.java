@@ -29,7 +29,7 @@ final class FineTimes {
 
     private final Set<Expr> castToMillis = Collections.newSetFromMap(new IdentityHashMap<>(0));
 
-    /** The microseconds of those that were cast to a precision of 4 or 5. */
+    /** The microseconds of the computed ones that were cast to a precision of 4 or 5. */
     private final IdentityHashMap<Expr, Expr> castToFiner = new IdentityHashMap<>(0);
 
     /** The DOUBLEs that are surely lengths of time. Any other may be a count of hours, as {@code (a - b) / 3600000.0} is. */
@@ -207,8 +207,10 @@ final class FineTimes {
                 : Calls.orElse(Microseconds.toMillis(micros, false, value.type()), value);
         if (step == 1_000) {
             castToMillis.add(nearest);
-        } else if (!(micros instanceof Expr.LongLiteral constant && constant.value() % 1_000 == 0)) {
+        } else if (!(micros instanceof Expr.LongLiteral constant)) {
             castToFiner.put(nearest, micros);
+        } else if (constant.value() % 1_000 != 0) {
+            roundedDown.put(nearest, Math.floorMod(constant.value(), 1_000));
         }
         return nearest;
     }
