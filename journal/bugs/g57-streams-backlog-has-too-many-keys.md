@@ -12,6 +12,6 @@ A message that needs something which was left out does not pass. The index is th
 
 **Rejected.** To keep only the keys that are in two partitions still fails when most keys have moved, as they do when a partition is added. It also forgets a key that moves while the backlog is read. An index on disk would make a connector need one.
 
-**Cost.** A backlog with n times as many keys as fit is looked through n times, each from further on. The connector logs once that more heap would be faster.
+**Cost.** A backlog with n times as many keys as fit is looked through n times, each from further on. The connector logs once that more heap would be faster. Beside live traffic it could [fail to catch up](g63-backlog-beside-live-traffic.md), and its index could [outgrow the heap](g64-detail-outgrows-the-heap.md).
 
 **Tests.** `MovedKeysTest.aStreamsBacklogIsRead...`, and `soDoTheyIfTheBacklogDoesNotFitInMemory` with 2,000 seeds. `KafkaChangedTopicsTest.soDoesABacklogWhoseKeysDoNotFitTheHeap` has a real broker. They replace two tests that asked for the stop.

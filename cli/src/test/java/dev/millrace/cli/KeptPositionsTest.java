@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.millrace.connector.Source;
 import dev.millrace.records.Condition;
 import dev.millrace.server.runtime.FreePorts;
-import dev.millrace.connector.Source;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -61,8 +61,7 @@ class KeptPositionsTest extends KafkaFixture {
             mosquitto.beginSession(clientId, "meters/#");
 
             mosquitto.publish("meters/2", "worse", "{\"n\": 3}");
-            ChildJvm connector =
-                    MqttFixture.launch(dir, cluster, "heard", mosquitto.url(), "--mqtt3=" + oldVersion);
+            ChildJvm connector = MqttFixture.launch(dir, cluster, "heard", mosquitto.url(), "--mqtt3=" + oldVersion);
             connectors.add(connector);
             connector.awaitOutput("Reading");
             mosquitto.publish("meters/2", "{\"n\": 4}");
@@ -91,14 +90,18 @@ class KeptPositionsTest extends KafkaFixture {
         var unused = client.rejectedOf(stream);
         List<String> lines = Files.readString(POSITIONS)
                 .replace(keptId, id)
-                .replace(Long.toString(CREATED_AT), Long.toString(client.describe(stream).createdAt()))
+                .replace(
+                        Long.toString(CREATED_AT),
+                        Long.toString(client.describe(stream).createdAt()))
                 .lines()
                 .filter(line -> line.matches(stream + "(_rejected)?\t.*"))
                 .toList();
         assertThat(lines).isNotEmpty();
         for (String line : lines) {
             String[] parts = line.split("\t", -1);
-            client.producer(parts[0]).send(Source.NO_ROWS, new Condition.Move(parts[1], "", parts[2])).join();
+            client.producer(parts[0])
+                    .send(Source.NO_ROWS, new Condition.Move(parts[1], "", parts[2]))
+                    .join();
         }
     }
 }

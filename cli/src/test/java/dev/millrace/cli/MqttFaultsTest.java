@@ -7,7 +7,6 @@ import dev.millrace.client.Subscription;
 import dev.millrace.client.SubscriptionListener;
 import dev.millrace.client.Window;
 import dev.millrace.connector.Source;
-import dev.millrace.records.Condition;
 import dev.millrace.records.Notice;
 import dev.millrace.server.runtime.FreePorts;
 import dev.millrace.testkit.KnownBug;

@@ -1,13 +1,13 @@
 package dev.millrace.cli;
 
-import dev.millrace.connector.Source;
-import dev.millrace.records.Condition;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.millrace.cli.local.LocalCluster;
 import dev.millrace.cli.local.LocalNode;
 import dev.millrace.client.ClientOptions;
 import dev.millrace.client.MillraceClient;
+import dev.millrace.connector.Source;
+import dev.millrace.records.Condition;
 import dev.millrace.server.runtime.FreePorts;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -81,7 +81,8 @@ abstract class MqttFixture {
         return connector;
     }
 
-    static ChildJvm launch(Path dir, LocalCluster cluster, String stream, String url, String... options) throws IOException {
+    static ChildJvm launch(Path dir, LocalCluster cluster, String stream, String url, String... options)
+            throws IOException {
         String nodes =
                 cluster.nodes().stream().map(node -> node.url().toString()).collect(Collectors.joining(","));
         String[] command = Stream.concat(
@@ -102,7 +103,9 @@ abstract class MqttFixture {
     static void writePositionAsAnEarlierRelease(String stream) {
         String position = client.position(stream, "mqtt:site").join();
         client.producer(stream)
-                .send(Source.NO_ROWS, new Condition.Move("mqtt:site", position, position.split("/", -1)[0] + "/earlier"))
+                .send(
+                        Source.NO_ROWS,
+                        new Condition.Move("mqtt:site", position, position.split("/", -1)[0] + "/earlier"))
                 .join();
     }
 

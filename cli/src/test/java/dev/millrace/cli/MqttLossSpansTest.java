@@ -3,7 +3,6 @@ package dev.millrace.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.connector.Source;
-import dev.millrace.records.Condition;
 import dev.millrace.server.runtime.FreePorts;
 import dev.millrace.testkit.KnownBug;
 import java.util.stream.Stream;

@@ -18,11 +18,6 @@ interface KeyOrder {
         return false;
     }
 
-    /** It knows all that it needs of what the topic had at this time. */
-    default long knownAsOfNanos() {
-        return Long.MAX_VALUE;
-    }
-
     /** The first that has yet to be seen to its end. */
     default @Nullable PartitionFeed awaited() {
         return null;

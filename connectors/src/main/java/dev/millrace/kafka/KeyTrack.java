@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 /** One key's messages in one partition. It keeps only the first and the last, unless the key has been elsewhere between them. */
 final class KeyTrack {
     private static final long BYTES = 64;
+    static final long DETAIL_BYTES = 3 * BYTES;
     private static final long BYTES_A_MESSAGE = 32;
 
     /** Of each message whose time is less than all the later ones'. */
@@ -114,7 +115,7 @@ final class KeyTrack {
     }
 
     long bytes() {
-        return BYTES + (detail == null ? 0 : 3 * BYTES + BYTES_A_MESSAGE * detail.times.size());
+        return BYTES + (detail == null ? 0 : DETAIL_BYTES + BYTES_A_MESSAGE * detail.times.size());
     }
 
     private void dropPassed(Detail messages) {

@@ -2,6 +2,7 @@ package dev.millrace.kafka;
 
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenCustomHashMap;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Knows where each key's messages lie in a whole backlog. Other keys' times cannot show where one key's earlier message is, so nothing
- * passes until the backlog has been looked through.
+ * passes until the backlog has been looked through. A look goes only as far as the message needs whose turn it is.
  *
  * <p>If that takes too much memory, it keeps only what each partition's next messages need. It looks again when those have passed.
  */
@@ -50,10 +51,17 @@ final class KeysAhead implements KeyOrder {
     /** By partition, the first offset whose needs may have been forgotten. Null while it keeps everything. */
     private long @Nullable [] keptUpTo;
 
-    /** A busy topic is never seen to its present ends, but it is to earlier ones. */
+    private final PastEnds pastEnds;
+    private @Nullable Ends latest;
+
+    /** Where the look ends. It takes in nothing beyond, or a busy topic would keep it from finishing. Null before the first. */
     private @Nullable Ends toReach;
 
-    private long knownAsOfNanos = Long.MIN_VALUE;
+    private boolean isLooking;
+
+    /** By partition, the offset before which the last look was enough, whenever a message is fetched. */
+    private long[] coveredUpTo;
+
     private int prunesAt = LEAST_TO_PRUNE;
     private long bytes;
 
@@ -63,12 +71,14 @@ final class KeysAhead implements KeyOrder {
         this.scout = scout;
         this.feeds = feeds;
         seenUpTo = new long[feeds.size()];
+        coveredUpTo = new long[feeds.size()];
+        pastEnds = new PastEnds(feeds);
     }
 
     @Override
     public void onFetched() {
         for (PartitionFeed feed : feeds) {
-            if (feed.fetchedUpTo() > seenUpTo(feed)) {
+            if (isLooking && Math.min(feed.fetchedUpTo(), toReach(feed)) > seenUpTo(feed)) {
                 see(new Sight(feed.partition.partition(), feed.held(), feed.fetchedUpTo()));
             }
         }
@@ -77,8 +87,15 @@ final class KeysAhead implements KeyOrder {
     /** An end falls when its partition is no longer waited for. */
     @Override
     public void onEnds(Ends ends) {
-        onFetched();
-        toReach = toReach == null || haveBeenSeen(ends) ? ends : toReach.atMost(ends);
+        latest = ends;
+        if (isLooking && toReach != null) {
+            toReach = toReach.atMost(ends);
+        }
+    }
+
+    /** Call it every few seconds, with the ends of every partition and of any open transactions. */
+    void onWritten(Ends ends) {
+        pastEnds.add(ends);
     }
 
     @Override
@@ -86,84 +103,109 @@ final class KeysAhead implements KeyOrder {
         onFetched();
         Map<TopicPartition, Long> unseen = new HashMap<>();
         for (PartitionFeed feed : feeds) {
-            if (toReach != null && !feed.wantsMore() && seenUpTo(feed) < toReach.of(feed)) {
+            if (isUnseen(feed) && !feed.wantsMore()) {
                 unseen.put(feed.partition, seenUpTo(feed));
             }
         }
         if (!unseen.isEmpty()) {
             scout.readFrom(unseen).forEach(this::see);
         }
-        if (tracks.size() >= prunesAt || bytes > mostBytes) {
-            prune();
-        }
-        if (bytes > mostBytes) {
-            narrow();
-        }
+        takeStock();
         return !unseen.isEmpty();
     }
 
     @Override
-    public long knownAsOfNanos() {
-        while (toReach != null && haveBeenSeen(toReach)) {
-            if (lackingDetail.isEmpty()) {
-                knownAsOfNanos = toReach.askedAtNanos();
-                toReach = null;
-            } else {
-                goBackForDetail();
-            }
-        }
-        return knownAsOfNanos;
-    }
-
-    @Override
     public @Nullable PartitionFeed awaited() {
-        Ends ends = toReach;
-        return ends == null
-                ? null
-                : feeds.stream()
-                        .filter(feed -> seenUpTo(feed) < ends.of(feed))
-                        .findFirst()
-                        .orElse(null);
+        return feeds.stream().filter(this::isUnseen).findFirst().orElse(null);
     }
 
     @Override
     public @Nullable PartitionFeed withEarlierMessage(PartitionFeed feed) {
-        KeyTrack all = feed.head().hasKey() ? tracks.get(feed.head().storedKey().array()) : null;
-        if (keptUpTo != null && (all == null ? needsTrack(feed.head()) : hasAnyRunOut(all))) {
+        if (!isLooking && !isCovered(feed) && latest != null) {
+            lookFurtherFor(feed, latest);
+        }
+        if (isLooking || !isCovered(feed)) {
+            return null;
+        }
+        List<KeyTrack> all = chainOf(
+                feed.head().hasKey() ? tracks.get(feed.head().storedKey().array()) : null);
+        if (keptUpTo != null
+                && (all.isEmpty() ? needsTrack(feed.head()) : all.stream().anyMatch(KeyTrack::hasRunOutOfDetail))) {
             startAgain();
             return null;
         }
         KeyTrack own = trackIn(feed, all);
-        for (KeyTrack rival = all; rival != null && own != null && !own.isPassed(); rival = rival.other) {
-            if (!rival.isPassed() && rival.isBefore(own)) {
+        for (KeyTrack rival : all) {
+            if (own != null && !own.isPassed() && !rival.isPassed() && rival.isBefore(own)) {
                 return rival.feed;
             }
         }
         return feed;
     }
 
+    /** With the room for detail that is yet to be read. */
     long bytes() {
-        return bytes;
+        return bytes + KeyTrack.DETAIL_BYTES * lackingDetail.size();
+    }
+
+    private boolean isCovered(PartitionFeed feed) {
+        return feed.passedUpTo() < coveredUpTo[feed.partition.partition()]
+                || (toReach != null && feed.fetchedAtNanos() <= toReach.askedAtNanos());
+    }
+
+    /** The present ends leave out what is not to be waited for. A look to them reads at once, so that live rows lose no turn. */
+    private void lookFurtherFor(PartitionFeed feed, Ends present) {
+        Ends enough = pastEnds.enoughFor(feed);
+        isLooking = true;
+        if (enough != null && feeds.stream().allMatch(each -> enough.of(each) <= present.of(each))) {
+            toReach = enough;
+            onFetched();
+            takeStock();
+        } else {
+            toReach = present;
+            lookOn();
+        }
+    }
+
+    /** Keeps within its memory, and ends the look if that has seen enough. */
+    private void takeStock() {
+        while (true) {
+            if (tracks.size() >= prunesAt || bytes() > mostBytes) {
+                prune();
+            }
+            if (bytes() > mostBytes) {
+                narrow();
+            }
+            if (!isLooking || awaited() != null) {
+                return;
+            } else if (lackingDetail.isEmpty()) {
+                isLooking = false;
+                coveredUpTo = pastEnds.coveredBy(seenUpTo);
+                return;
+            }
+            goBackForDetail();
+        }
     }
 
     private boolean needsTrack(Message message) {
         return message.hasKey() && scout.timesOf(List.of(message))[0] != MessageStamps.NONE;
     }
 
+    /** It looks as far as before, since a message that another waits for may need that. */
     private void startAgain() {
         tracks.clear();
-        lackingDetail.clear();
         Arrays.fill(seenUpTo, 0);
         keptUpTo = null;
         bytes = 0;
-        knownAsOfNanos = Long.MIN_VALUE;
-        onFetched();
+        isLooking = true;
     }
 
     private void see(Sight sight) {
         PartitionFeed feed = feeds.get(sight.partition);
+        long from = seenUpTo(feed);
+        long upTo = Math.min(sight.upTo, toReach(feed));
         List<Message> keyed = sight.messages.stream()
-                .filter(message -> message.hasKey() && message.offset() >= seenUpTo(feed))
+                .filter(message -> message.hasKey() && message.offset() >= from && message.offset() < upTo)
                 .toList();
         long[] times = scout.timesOf(keyed);
         for (int at = 0; at < times.length; at++) {
@@ -171,26 +213,26 @@ final class KeysAhead implements KeyOrder {
                 add(feed, keyed.get(at), times[at]);
             }
         }
-        seenUpTo[sight.partition] = Math.max(seenUpTo(feed), sight.upTo);
+        seenUpTo[sight.partition] = Math.max(from, upTo);
     }
 
     private void add(PartitionFeed feed, Message message, long time) {
         byte[] key = message.storedKey().array();
-        KeyTrack all = tracks.get(key);
-        if (all == null && keptUpTo != null) {
+        List<KeyTrack> all = chainOf(tracks.get(key));
+        if (all.isEmpty() && keptUpTo != null) {
             return; // Its other messages may have been forgotten.
         }
         KeyTrack own = trackIn(feed, all);
         if (own == null) {
-            bytes += all == null ? BYTES_PER_KEY + key.length : 0;
-            own = new KeyTrack(feed, all);
+            bytes += all.isEmpty() ? BYTES_PER_KEY + key.length : 0;
+            own = new KeyTrack(feed, all.isEmpty() ? null : all.get(0));
             tracks.put(key, own);
         } else {
             bytes -= own.bytes();
         }
         own.add(message.offset(), time, keptUpTo(feed));
         bytes += own.bytes();
-        for (KeyTrack rival = all; rival != null; rival = rival.other) {
+        for (KeyTrack rival : all) {
             if (!rival.equals(own)) {
                 noteIfLacking(own, rival);
                 noteIfLacking(rival, own);
@@ -211,15 +253,18 @@ final class KeysAhead implements KeyOrder {
             bytes += track.bytes();
         }
         lackingDetail.clear();
-        knownAsOfNanos = Long.MIN_VALUE;
         onFetched();
     }
 
     /** It always keeps what each partition's first message needs, so each look lets some pass. */
     private void narrow() {
         onTooMany.run();
-        long reach = tracks.values().stream().mapToLong(this::reachOf).max().orElse(0);
-        while (bytes > mostBytes && reach > 1) {
+        long reach = tracks.values().stream()
+                .flatMap(first -> chainOf(first).stream())
+                .mapToLong(track -> track.reach(keptUpTo(track.feed)))
+                .max()
+                .orElse(0);
+        while (bytes() > mostBytes && reach > 1) {
             long shorter = reach * 3 / 4;
             keptUpTo = feeds.stream()
                     .mapToLong(feed -> Math.min(keptUpTo(feed), feed.passedUpTo() + shorter))
@@ -230,53 +275,54 @@ final class KeysAhead implements KeyOrder {
     }
 
     private void prune() {
-        tracks.values().removeIf(all -> {
-            boolean goes = !isAnyNeeded(all);
-            for (KeyTrack track = all; goes && track != null; track = track.other) {
-                lackingDetail.remove(track);
-            }
-            return goes;
-        });
-        prunesAt = Math.max(LEAST_TO_PRUNE, 2 * tracks.size());
         bytes = 0;
-        tracks.forEach((key, all) -> {
-            bytes += BYTES_PER_KEY + key.length;
-            for (KeyTrack track = all; track != null; track = track.other) {
+        tracks.entrySet().removeIf(ofKey -> {
+            List<KeyTrack> all = chainOf(ofKey.getValue());
+            if (all.stream().noneMatch(track -> track.isNeededBefore(keptUpTo(track.feed)))) {
+                all.forEach(lackingDetail::remove);
+                return true;
+            }
+            bytes += BYTES_PER_KEY + ofKey.getKey().length;
+            for (KeyTrack track : all) {
                 track.cutDetail(keptUpTo(track.feed));
                 bytes += track.bytes();
             }
+            return false;
         });
+        prunesAt = Math.max(LEAST_TO_PRUNE, 2 * tracks.size());
     }
 
     private long keptUpTo(PartitionFeed feed) {
         return keptUpTo == null ? Long.MAX_VALUE : keptUpTo[feed.partition.partition()];
     }
 
-    private boolean haveBeenSeen(Ends ends) {
-        return feeds.stream().allMatch(feed -> seenUpTo(feed) >= ends.of(feed));
+    private boolean isUnseen(PartitionFeed feed) {
+        return isLooking && seenUpTo(feed) < toReach(feed);
+    }
+
+    private long toReach(PartitionFeed feed) {
+        return toReach == null ? 0 : toReach.of(feed);
     }
 
     private long seenUpTo(PartitionFeed feed) {
         return seenUpTo[feed.partition.partition()];
     }
 
-    private static @Nullable KeyTrack trackIn(PartitionFeed feed, @Nullable KeyTrack all) {
-        KeyTrack track = all;
-        while (track != null && !track.feed.equals(feed)) {
-            track = track.other;
+    private static @Nullable KeyTrack trackIn(PartitionFeed feed, List<KeyTrack> all) {
+        for (KeyTrack track : all) {
+            if (track.feed.equals(feed)) {
+                return track;
+            }
         }
-        return track;
+        return null;
     }
 
-    private boolean isAnyNeeded(@Nullable KeyTrack all) {
-        return all != null && (all.isNeededBefore(keptUpTo(all.feed)) || isAnyNeeded(all.other));
-    }
-
-    private long reachOf(@Nullable KeyTrack all) {
-        return all == null ? 0 : Math.max(all.reach(keptUpTo(all.feed)), reachOf(all.other));
-    }
-
-    private static boolean hasAnyRunOut(@Nullable KeyTrack all) {
-        return all != null && (all.hasRunOutOfDetail() || hasAnyRunOut(all.other));
+    /** All of a key's tracks. They are stored as a chain, since a list for each key would take more memory. */
+    private static List<KeyTrack> chainOf(@Nullable KeyTrack first) {
+        List<KeyTrack> all = new ArrayList<>(2);
+        for (KeyTrack track = first; track != null; track = track.other) {
+            all.add(track);
+        }
+        return all;
     }
 }

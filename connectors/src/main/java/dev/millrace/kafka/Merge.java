@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.function.Predicate;
 import org.apache.kafka.common.TopicPartition;
@@ -66,11 +67,10 @@ final class Merge {
         keys.onFetched();
         PriorityQueue<PartitionFeed> queue = new PriorityQueue<>(ORDER);
         queue.addAll(feeds);
-        long knownAsOf = keys.knownAsOfNanos();
-        long mostFetchedAt = knownAsOf;
+        long mostFetchedAt = Long.MAX_VALUE;
         long mostWithKey = Long.MAX_VALUE;
         long mostWithout = Long.MAX_VALUE;
-        PartitionFeed hindmost = keys.awaited();
+        PartitionFeed hindmost = null;
         PartitionFeed first = queue.poll();
         while (first != null) {
             if (!first.isWaiting()
@@ -84,8 +84,8 @@ final class Merge {
                 continue;
             }
             PartitionFeed due = firstFor(first);
-            if (due == null || !due.isWaiting() || due.fetchedAtNanos() > knownAsOf) {
-                hindmost = due == null ? first : due;
+            if (due == null || !due.isWaiting()) {
+                hindmost = due == null ? Objects.requireNonNullElse(keys.awaited(), first) : due;
                 break;
             } else if (!passOne(due, first, queue, taker)) {
                 break;

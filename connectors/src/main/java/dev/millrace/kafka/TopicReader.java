@@ -247,6 +247,7 @@ final class TopicReader {
             if (isDue) {
                 recheckedAtNanos = System.nanoTime();
                 report(showsProgress);
+                noteWrittenEnds(partitions);
                 writer.whileBusy(compacted::follow);
                 if (tombstones != null) {
                     tombstones.follow(topic.firstPartitions(feeds.size()), writer::mark);
@@ -268,11 +269,22 @@ final class TopicReader {
         long clusterTimeMs = writer.clusterTimeMs();
         long nowNanos = System.nanoTime();
         nextLookNanos = nowNanos + progress.lookEveryNanos();
-        if (partitions.stream().allMatch(Topics::hasLeader)) {
-            Map<TopicPartition, Long> ends = Topics.endOffsets(
-                    topic.admin(), topic.firstPartitions(feeds.size()), IsolationLevel.READ_UNCOMMITTED);
-            progress.onEnds(new Ends(ends, nowNanos), clusterTimeMs);
+        writtenEnds(partitions, nowNanos).ifPresent(ends -> progress.onEnds(ends, clusterTimeMs));
+    }
+
+    private void noteWrittenEnds(List<TopicPartitionInfo> partitions) {
+        if (keys instanceof KeysAhead ahead && feeds.stream().anyMatch(PartitionFeed::holdsAny)) {
+            writtenEnds(partitions, System.nanoTime()).ifPresent(ahead::onWritten);
         }
+    }
+
+    /** With any open transactions. Empty while a partition has no leader. */
+    private Optional<Ends> writtenEnds(List<TopicPartitionInfo> partitions, long nowNanos) {
+        if (!partitions.stream().allMatch(Topics::hasLeader)) {
+            return Optional.empty();
+        }
+        List<TopicPartition> all = topic.firstPartitions(feeds.size());
+        return Optional.of(new Ends(Topics.endOffsets(topic.admin(), all, IsolationLevel.READ_UNCOMMITTED), nowNanos));
     }
 
     /**

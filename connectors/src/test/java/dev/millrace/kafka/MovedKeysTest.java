@@ -1,42 +1,35 @@
 package dev.millrace.kafka;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.millrace.connector.Fields;
 import dev.millrace.records.Column;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.Name;
 import dev.millrace.records.Schema;
 import dev.millrace.records.Watermark;
-import java.util.ArrayList;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
+import java.util.PrimitiveIterator;
 import java.util.Random;
-import java.util.function.BiFunction;
+import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.header.internals.RecordHeaders;
-import org.apache.kafka.common.record.TimestampType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** The key k moves to a new partition, among keys whose clocks are wrong. A message is written as its key and its time, and Kafka's after an @ if that differs. */
+/** The key k moves to a new partition, among keys whose clocks are wrong. */
 class MovedKeysTest {
     private static final Schema STREAM =
             new Schema(List.of(new Column(Name.unquoted("ts"), ColumnType.TIMESTAMP)), false);
-    private static final long START_MS = 1_577_836_800_000L;
-    private static final long NOW = START_MS + 500;
+
+    /** However little memory it may take, it keeps the four first messages' keys, each with two messages in each partition. */
+    private static final long BYTES_OF_HEADS = 4 * (35 + 4 * (256 + 2 * 32));
 
     private long mostBytes = 20_000;
-    private long peakBytes;
+    private int mostTurns = 400;
 
     @ParameterizedTest
     @CsvSource({
@@ -100,9 +93,81 @@ class MovedKeysTest {
                 logs[homes[key]] += " " + (char) ('a' + key) + (clocks[key] + time);
             }
             mostBytes = random.nextInt(1 << random.nextInt(16));
+            int mostInAFetch = 1 + random.nextInt(9);
+            // With no memory, each message takes a look and a second one for detail.
+            mostTurns = mostBytes >= 20_000 ? 400 : 124 * (2 + 124 / mostInAFetch);
 
-            assertEachKeyIsInOrder(seed, merged(STREAM, true, 1 + random.nextInt(9), logs));
+            assertEachKeyIsInOrder(seed, merged(STREAM, true, mostInAFetch, logs));
         }
+    }
+
+    @Test
+    void orIfMoreAreWrittenWhileItIsRead() {
+        for (int seed = 0; seed < 2000; seed++) {
+            Random random = new Random(seed);
+            int keys = 1 + random.nextInt(26);
+            int[] clocks = random.ints(keys, 0, 1 + random.nextInt(900)).toArray();
+            int[] homes = random.ints(keys, 0, 4).toArray();
+            int stay = 1 + random.nextInt(6);
+            int mostInAFetch = 1 + random.nextInt(9);
+            int rate = 2 + random.nextInt(4);
+            mostBytes = random.nextInt(1 << random.nextInt(18));
+            ModelTopic topic = new ModelTopic(STREAM, 4, mostInAFetch, true, mostBytes);
+            PrimitiveIterator.OfInt times = IntStream.range(0, 200).iterator();
+            IntConsumer writeSome = count -> {
+                for (int n = 0; n < count && times.hasNext(); n++) {
+                    int key = random.nextInt(keys);
+                    homes[key] = random.nextInt(stay) == 0 ? random.nextInt(4) : homes[key];
+                    topic.write(homes[key], (char) ('a' + key) + "" + (clocks[key] + times.nextInt()));
+                }
+            };
+            writeSome.accept(random.nextInt(100));
+            topic.producer = () -> writeSome.accept(random.nextInt(rate));
+            while (times.hasNext()) {
+                topic.turn();
+            }
+            mostTurns = 200 * (2 + 200 / mostInAFetch);
+            readUntil(topic, 0);
+
+            assertEachKeyIsInOrder(seed, topic.passed);
+        }
+    }
+
+    /** Each message goes to any partition. The reader can take ten times what is written. */
+    @ParameterizedTest
+    @CsvSource({
+        // All keys fit, and there is always one that has just come back to a partition.
+        "3000, 10000000, 400",
+        // More is written during one look through the backlog than fits.
+        "40000, 40000, 2000"
+    })
+    void aBacklogIsCaughtUpWithBesideLiveTraffic(int keys, long bytes, int turns) {
+        mostBytes = bytes;
+        mostTurns = turns;
+        Random random = new Random(1);
+        ModelTopic topic = new ModelTopic(STREAM, 4, 50, true, mostBytes);
+        topic.nowMs = Long.MAX_VALUE;
+        PrimitiveIterator.OfInt times = IntStream.iterate(0, time -> time + 1).iterator();
+        IntConsumer writeSome = count -> random.ints(count, 0x100, 0x100 + keys)
+                .forEach(key -> topic.write(random.nextInt(4), (char) key + "" + times.nextInt()));
+        writeSome.accept(8000);
+        topic.producer = () -> writeSome.accept(10);
+
+        readUntil(topic, 100);
+
+        assertEachKeyIsInOrder(0, topic.passed);
+    }
+
+    /** They fit until their detail is read. */
+    @Test
+    void keysThatAllComeBackKeepWithinTheMemory() {
+        String[] logs = {"", ""};
+        for (int time = 0; time < 360; time++) {
+            logs[time / 120 % 2] += " " + (char) (0x100 + time % 120) + time;
+        }
+        mostTurns = 1000;
+
+        assertEachKeyIsInOrder(0, merged(STREAM, true, 10, logs[0].strip(), logs[1].strip()));
     }
 
     @Test
@@ -115,7 +180,6 @@ class MovedKeysTest {
                         .collect(Collectors.joining(" ", "x" + 9000 * partition + " ", "")));
 
         assertEachKeyIsInOrder(0, merged(STREAM, true, 50, logs));
-        assertThat(peakBytes).isLessThanOrEqualTo(mostBytes);
     }
 
     @Test
@@ -124,13 +188,12 @@ class MovedKeysTest {
                 IntStream.range(0x100, 0x200).mapToObj(key -> (char) key + "1").collect(Collectors.joining(" "));
 
         assertThat(merged(STREAM, true, 3, keys, "k1")).hasSize(257);
-        assertThat(peakBytes).isLessThanOrEqualTo(mostBytes);
     }
 
     private static void assertEachKeyIsInOrder(int seed, List<Message> merged) {
-        Map<Character, List<Long>> times = merged.stream()
+        Map<ByteBuffer, List<Long>> times = merged.stream()
                 .collect(Collectors.groupingBy(
-                        MovedKeysTest::keyOf, Collectors.mapping(Message::timestamp, Collectors.toList())));
+                        Message::storedKey, Collectors.mapping(Message::timestamp, Collectors.toList())));
         assertThat(times.values())
                 .as("seed %d", seed)
                 .allSatisfy(own -> assertThat(own).isSorted());
@@ -138,92 +201,28 @@ class MovedKeysTest {
 
     private void assertOrderIsKept(Schema stream, boolean looksAhead, int mostInAFetch, String... texts) {
         assertThat(merged(stream, looksAhead, mostInAFetch, texts))
-                .filteredOn(message -> keyOf(message) == 'k')
+                .filteredOn(message -> message.storedKey().get(0) == 'k')
                 .extracting(Message::partition)
                 .as("the partitions of its messages")
                 .containsExactly(0, 1);
     }
 
     private List<Message> merged(Schema stream, boolean looksAhead, int mostInAFetch, String... texts) {
-        List<PartitionFeed> feeds = IntStream.range(0, texts.length)
-                .mapToObj(partition -> new PartitionFeed(new TopicPartition("t", partition), Fields.BY_NAME, 0))
-                .toList();
-        Map<TopicPartition, List<ConsumerRecord<byte[], byte[]>>> logs = new HashMap<>();
-        Map<TopicPartition, Long> ends = new HashMap<>();
-        for (PartitionFeed feed : feeds) {
-            feed.restartAt(Mark.at(0), 0);
-            var log = logOf(feed.partition.partition(), texts[feed.partition.partition()]);
-            logs.put(feed.partition, log);
-            ends.put(feed.partition, (long) log.size());
+        ModelTopic topic = new ModelTopic(stream, texts.length, mostInAFetch, looksAhead, mostBytes);
+        for (int partition = 0; partition < texts.length; partition++) {
+            for (String message : texts[partition].split(" ", -1)) {
+                topic.write(partition, message);
+            }
         }
-        BiFunction<TopicPartition, Long, KeysAhead.Sight> fetch = (partition, from) -> {
-            var log = Objects.requireNonNull(logs.get(partition));
-            int to = Math.min(log.size(), from.intValue() + mostInAFetch);
-            return new KeysAhead.Sight(
-                    partition.partition(),
-                    log.subList(from.intValue(), to).stream()
-                            .map(Message::ofJson)
-                            .toList(),
-                    to);
-        };
-        KeysAhead.Scout scout = new KeysAhead.Scout() {
-            @Override
-            public List<KeysAhead.Sight> readFrom(Map<TopicPartition, Long> offsets) {
-                return offsets.entrySet().stream()
-                        .map(at -> fetch.apply(at.getKey(), at.getValue()))
-                        .toList();
-            }
+        readUntil(topic, 0);
+        return topic.passed;
+    }
 
-            @Override
-            public long[] timesOf(List<Message> messages) {
-                return MessageStamps.asWritten(messages, stream, Fields.BY_NAME);
-            }
-        };
-        KeysAhead ahead = new KeysAhead(feeds, scout, mostBytes, () -> {});
-        KeyOrder keys = looksAhead ? ahead : new MovedKeys(feeds);
-        Merge merge = new Merge(feeds, Merge.Horizon.UNLIMITED, keys);
-        List<Message> passed = new ArrayList<>();
-        int count = logs.values().stream().mapToInt(List::size).sum();
-
-        for (long turn = 1; turn < 100_000 && passed.size() < count; turn++) {
-            for (PartitionFeed feed : feeds) {
-                var polled = fetch.apply(feed.partition, feed.fetchedUpTo());
-                if (feed.wantsMore() && !polled.messages().isEmpty()) {
-                    feed.take(polled.messages(), Mark.at(polled.upTo()), stream, 0, NOW, turn);
-                }
-            }
-            merge.onEnds(new Ends(ends, turn));
-            keys.lookOn();
-            peakBytes = Math.max(peakBytes, ahead.bytes());
-            merge.drain(feed -> passed.add(feed.head()));
+    private void readUntil(ModelTopic topic, int mostUnread) {
+        for (int turn = 1; turn < mostTurns && topic.unread() > mostUnread; turn++) {
+            topic.turn();
         }
-        assertThat(passed).hasSize(count);
-        return passed;
-    }
-
-    private static char keyOf(Message message) {
-        return (char) message.storedKey().get(0);
-    }
-
-    private static List<ConsumerRecord<byte[], byte[]>> logOf(int partition, String text) {
-        String[] messages = text.split(" ", -1);
-        return IntStream.range(0, messages.length)
-                .mapToObj(offset -> new ConsumerRecord<>(
-                        "t",
-                        partition,
-                        offset,
-                        timeOf(messages[offset].replaceFirst("\\d+@", "")),
-                        TimestampType.CREATE_TIME,
-                        0,
-                        0,
-                        messages[offset].substring(0, 1).getBytes(UTF_8),
-                        ("{\"ts\": " + timeOf(messages[offset]) + "}").getBytes(UTF_8),
-                        new RecordHeaders(),
-                        Optional.empty()))
-                .toList();
-    }
-
-    private static long timeOf(String message) {
-        return START_MS + Long.parseLong(message.substring(1).replaceFirst("@.*", ""));
+        assertThat(topic.unread()).as("unread messages").isLessThanOrEqualTo(mostUnread);
+        assertThat(topic.peakBytes).as("the index's bytes").isLessThanOrEqualTo(Math.max(mostBytes, BYTES_OF_HEADS));
     }
 }
