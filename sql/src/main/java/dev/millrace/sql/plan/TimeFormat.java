@@ -44,7 +44,7 @@ public final class TimeFormat {
         pieces.add(time -> rest);
     }
 
-    /** @param fineDigits how many digits of a second it shows, if it is a pattern that goes past the millisecond. Otherwise 0 */
+    /** Its fine digits are how many of a second it shows, if it is a pattern that goes past the millisecond, and otherwise 0. */
     public record Part(String template, int fineDigits) {}
 
     /** Sets each pattern that goes past the millisecond apart from the rest. */

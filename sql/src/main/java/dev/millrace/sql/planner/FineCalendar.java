@@ -28,8 +28,7 @@ record FineCalendar(Flavours flavours) {
         return switch (function) {
             case "DATE_PART" -> extract(Scalars.constant(arguments.get(0), "field", place), arguments.get(1), place);
             case "DATE_BIN" -> bin(arguments.get(0), arguments.get(1), arguments.get(2), call, place);
-            case "TO_CHAR" ->
-                format(arguments.get(0), Scalars.constant(arguments.get(1), "format", place), call, place);
+            case "TO_CHAR" -> format(arguments.get(0), Scalars.constant(arguments.get(1), "format", place), call);
             case "DATE_TRUNC" ->
                 arguments.get(0) instanceof Expr.TextLiteral unit
                                 && TimeField.named(unit.value()) == TimeField.MICROSECOND
@@ -67,7 +66,7 @@ record FineCalendar(Flavours flavours) {
     }
 
     /** The engine formats milliseconds, so any digits past them are joined on. */
-    private Expr format(Expr time, String template, Function<List<Expr>, Expr> call, Token place) {
+    private Expr format(Expr time, String template, Function<List<Expr>, Expr> call) {
         Function<String, Expr> inMillis = some -> call.apply(List.of(cut(time), new Expr.TextLiteral(some)));
         List<TimeFormat.Part> parts = TimeFormat.partsOf(template);
         Expr micros = time.type() == ColumnType.TIMESTAMP ? flavours.fine().microsOf(time) : null;
