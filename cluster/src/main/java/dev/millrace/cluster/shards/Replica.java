@@ -142,10 +142,10 @@ final class Replica {
         if (run == null ? saver.hasNoneLaterThan(laterThan) : run.advancedTo() <= laterThan) {
             then.accept(null);
         } else if (run == null) {
-            file.read(then);
+            file.readForPeer(laterThan, then);
         } else {
             run.checkpointSoon();
-            saver.afterNextSave(() -> file.read(then));
+            saver.afterNextSave(() -> file.readForPeer(laterThan, then));
         }
     }
 
