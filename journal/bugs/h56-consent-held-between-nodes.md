@@ -15,6 +15,13 @@ that it has asked for. So no node's own clock matters. While the log's time runs
 | Date it by the last tick that the node has | Consent is most needed after a long time with no leader, or at a node with an empty folder. It would then always be refused |
 | Cover only the log up to that tick | Those same records can be lost later, so a position does not name a loss |
 
-**Tests.** `RepeatedRequestsTest.noWordTakesEffectAfter...` holds both words at several points of their way, and fails without the deadline. `consentThatWasHeldOnItsWayToTheLeaderIsNotTaken` is the first case.
+Two leads were followed up later.
+
+| Lead | Finding | Fix |
+|---|---|---|
+| The log's time can stand still | It does while it is ahead of the clocks and its voters are down, so the deadline would not pass. This is by reading: no simulated run got a held word through that way | The word also names the starts that it is about, and is refused if one has been replaced |
+| A consent for a stuck fork is only in the leader's memory | A new leader forgot it. Nothing was lost, but the fork stayed, and needed another consent | The leader logs which forks it was for |
+
+**Tests.** `RepeatedRequestsTest.noWordTakesEffectAfter...` holds both words at several points of their way, and fails without the deadline. `consentThatWasHeldOnItsWayToTheLeaderIsNotTaken` is the first case. The leads have `consentThatIsInTimeIsNotTakenIfANodeHasStartedAgainOnItsWay` and `LeaseTest.norDoesTheNextLeaderForgetIt`.
 
 **Cost.** Both commands take one more round trip to the leader, so they get a 503 at a node that is over 2 s from it. A cluster at level 7 has no deadline, since 0.4.0 could not read one.

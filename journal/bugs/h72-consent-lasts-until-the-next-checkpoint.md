@@ -1,20 +1,22 @@
-# H72: a consent covers a loss that comes just after it
+# H72: a consent covered a loss that came just after it
 
-It is open.
+**Found by** a model fixing [H56](h56-consent-held-between-nodes.md), by reading.
 
-**Found by** a model fixing [H56](h56-consent-held-between-nodes.md), by reading. It has been shown only in the simulator.
+**How it showed.** A record was acknowledged, and an operator ran `accept-loss`. Every node then lost its batches before the next checkpoint. The cluster went on, where it should have waited for a backup or another consent.
 
-**How it shows.** A record is acknowledged, and an operator runs `accept-loss`. Every node then loses its batches before the next checkpoint. The cluster goes on, where it should wait for a backup or another consent.
+**Cause.** `LossAccepted` names a tick, and covered every batch up to it that a shard still needed, whenever that was found to be gone. Lost checkpoints were covered until the next cut too, and results that a sink or a query had yet to read were covered for good.
 
-**Cause.** `LossAccepted` names a tick, and covers every batch up to it that a shard still needs, whenever that is found to be gone. By the code, lost checkpoints are covered until the next cut too.
+**Fix.** A node cannot change its disk without another start. So from level 8 the log ends a consent when it admits another start of a member that is not written off. Backups heed that too. A start runs before it is admitted, which leaves two races, and `Starts` closes both.
 
-**What was tried.** No fix was built. Two were weighed, and were too risky to land at the end of the release.
-
-| Way | Risk |
+| Race | What closes it |
 |---|---|
-| The log ends a consent when it admits another start of a node | After a blocked election, the nodes that caused the loss can be admitted just after the consent. The command would succeed, and the cluster would still wait |
-| A replica heeds only a consent that is later than its own start | The disks that go need not be its own. A cluster that is restored from an archive with an accepted loss would also wait |
+| The nodes that caused the loss are admitted just after the consent, and end it | The command first asks each member for its start, and waits up to 2 s for the log to have those |
+| A start that is not yet admitted says that it has no copy | Before a replica gives anything up, every member that it relied on must name the start that the log knows |
 
-An exact fix would have the consent name each member's start, as a blocked election's does, and have a holder name its start when it says that it has no copy.
+It was not built as a list of starts in the consent, which the first idea was, because a backup needs the same verdict and has only the view. A replica's own start would not do either, since the disks that go need not be its own.
 
-**Test.** `DataLossTest.aConsentDoesNotCoverALossThatComesBeforeTheNextCheckpoint`, which is marked.
+**What it cannot tell.** Files that vanish under running nodes have no date, so a consent covers them until some node starts again.
+
+**Tests.** `DataLossTest.aConsentDoesNotCoverALossThatComesBeforeTheNextCheckpoint` and the two after it.
+
+**Cost.** A restart before the cluster has gone on takes another `accept-loss`. So does a restore from an archive that was made in those seconds, and a backfill or a paused sink that meets an old loss after a restart. The command takes 0.7 s longer while a member is silent. Level 7 is as before.

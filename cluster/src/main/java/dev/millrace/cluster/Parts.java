@@ -45,6 +45,7 @@ import dev.millrace.cluster.status.StandingChanges;
 import dev.millrace.cluster.status.StatusService;
 import dev.millrace.cluster.tables.TableHost;
 import dev.millrace.cluster.ticks.SlownessMeter;
+import dev.millrace.cluster.ticks.Starts;
 import dev.millrace.cluster.ticks.TickLink;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
@@ -97,6 +98,7 @@ final class Parts {
         sequencer = new Sequencer(environment, state, control);
         ticks = new TickLink(environment, messenger, sequencer, options.join());
         ticks.addListener(new LevelWatch(environment, messenger, ticks.view()));
+        Starts starts = new Starts(environment, messenger, ticks.view(), ticks.startId());
         log = new Log(environment, messenger, ticks);
         Transfers transfers = new Transfers(environment, messenger);
         tables = new TableHost(environment, ticks, log, messenger);
@@ -128,6 +130,7 @@ final class Parts {
                 log,
                 tables,
                 transfers,
+                starts,
                 delivery,
                 new RerunRequests(
                         messenger,
@@ -166,7 +169,7 @@ final class Parts {
                 environment.loop(), messenger, ticks, sequencer, control, consensus::problem, sinks::runsAnyOn);
         overview = new OverviewService(
                 messenger, environment.clock(), ticks, sequencer, control.reports(), status, shards::takeTallies);
-        standings = new StandingChanges(environment, messenger, ticks, consensus);
+        standings = new StandingChanges(environment, messenger, ticks, starts, consensus);
         backups = new BackupService(environment, messenger, ticks, consensus, sequencer, log, tables, shards);
         restores = new RestoreService(environment, consensus, log, options.join());
     }

@@ -12,7 +12,6 @@ import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.fleet.Host;
 import dev.millrace.simulator.world.FakeDisk;
-import dev.millrace.testkit.KnownBug;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -75,7 +74,6 @@ class DataLossTest {
         assertThat(scene.await(scene.node(0).status()).ready()).isTrue();
     }
 
-    @KnownBug(value = "H72", shows = "the later loss awaits consent")
     @Test
     void aConsentDoesNotCoverALossThatComesBeforeTheNextCheckpoint() {
         scene.world.runFor(11_000);
@@ -88,6 +86,52 @@ class DataLossTest {
         assertThat(scene.await(scene.node(0).status()).problems())
                 .as("the later loss awaits consent")
                 .anyMatch(problem -> problem.contains("results have stopped") && problem.contains("accept-loss"));
+        scene.await(scene.node(2).acceptLoss());
+        scene.awaitReady();
+    }
+
+    @Test
+    void norALaterLossOfEveryCheckpoint() {
+        scene.await(scene.ingest(0, 1, 1));
+        scene.world.runFor(21_000);
+        scene.await(scene.node(2).acceptLoss());
+        scene.world.runFor(100);
+        for (Host host : scene.fleet.hosts()) {
+            host.machine().kill();
+            host.machine().disk().deleteAll("checkpoints/");
+        }
+        scene.world.runFor(12_000);
+
+        assertThat(scene.await(scene.node(0).status()).problems())
+                .anyMatch(problem -> problem.contains("every copy of the windows") && problem.contains("accept-loss"));
+        scene.await(scene.node(2).acceptLoss());
+        scene.awaitReady();
+    }
+
+    /** The nodes may not all have been admitted when it is given. */
+    @Test
+    void butItCoversALossJustBeforeIt() {
+        for (int waitMs = 0; waitMs <= 400; waitMs += 50) {
+            Scene early = new Scene(3, "SELECT id FROM s");
+            early.world.runFor(11_000);
+            early.await(early.ingest(0, 1, 1));
+            for (Host host : early.fleet.hosts()) {
+                host.machine().kill();
+                host.machine().disk().deleteAll("batches/");
+            }
+            Host last = early.fleet.hosts().get(0);
+            last.hold();
+            early.world.runFor(5000);
+            early.world.network().setSlowLinks((from, to) -> from.equals(last.address()), 300);
+            last.release();
+            assertThat(early.world.runUntil(() -> last.node() != null, 5000)).isTrue();
+            early.world.runFor(waitMs);
+
+            early.await(early.node(2).acceptLoss());
+
+            early.world.network().setSlowLinks((from, to) -> false, 0);
+            early.awaitReady();
+        }
     }
 
     @Test

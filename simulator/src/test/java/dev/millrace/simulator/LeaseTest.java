@@ -83,6 +83,27 @@ class LeaseTest {
     }
 
     @Test
+    void norDoesTheNextLeaderForgetIt() {
+        Scene scene = new Scene(3, COUNT);
+        giveAndCrash(scene, 0, 20);
+        scene.world.runFor(70_000);
+        String leader = status(scene, 0).leader();
+        assertThat(status(scene, 0).problems()).anyMatch(problem -> problem.contains("accept-loss"));
+
+        scene.await(scene.node(0).acceptLoss());
+        scene.world.runFor(2000);
+        scene.world.network().isolate(leader);
+        scene.world.runFor(3000);
+        scene.world.network().heal();
+        scene.world.runFor(28_000);
+
+        assertThat(status(scene, 0).leader()).isNotEqualTo(leader);
+        assertThat(map(scene, 0).forks())
+                .isNotEmpty()
+                .allMatch(fork -> map(scene, 0).isFinished(fork.shard()));
+    }
+
+    @Test
     void andIsTriedAgainIfItIsNot() {
         Scene scene = new Scene(1, COUNT);
         ResultLine.Window given = giveAndCrash(scene, 0, 20);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.millrace.cluster.Node;
+import dev.millrace.cluster.access.NodeApi;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.records.Ack;
@@ -189,6 +190,35 @@ class RepeatedRequestsTest {
                 .as("the log took a word that was held after %d ms", heldAfterMs)
                 .isFalse();
         return true;
+    }
+
+    /** The deadline alone would not do, since the log's time can stand still while its voters are down. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void consentThatIsInTimeIsNotTakenIfANodeHasStartedAgainOnItsWay(boolean restarts) {
+        Scene five = new Scene(5, "SELECT id FROM s");
+        String leader = five.await(five.node(0).status()).leader();
+        List<Host> others = five.fleet.hosts().stream()
+                .filter(host -> !host.address().equals(leader))
+                .toList();
+        Host origin = others.get(0);
+        Host third = others.get(1);
+        NodeApi asked = five.node(five.fleet.hosts().indexOf(origin));
+
+        CompletableFuture<Void> reply = asked.acceptLoss();
+        five.world.runFor(1);
+        five.world.network().setSlowLinks((from, to) -> from.equals(origin.address()), 2500);
+        five.world.runFor(900);
+        if (restarts) {
+            third.hold();
+            third.machine().kill();
+            third.release();
+        }
+
+        five.world.runFor(10_000);
+
+        assertThat(reply.isCompletedExceptionally()).isEqualTo(restarts);
+        assertThat(((Node) asked).view().losses().acceptedAt() == 0).isEqualTo(restarts);
     }
 
     private boolean isRefused(CompletableFuture<?> reply) {

@@ -26,6 +26,6 @@ public final class ResultsLost extends MillraceException {
 
     /** Whether the shard has gone on without them, and an operator has accepted a loss since they were due. */
     public boolean isAccepted(ClusterView view) {
-        return until <= view.time() && view.losses().acceptedAt() > after;
+        return until <= view.time() && view.losses().isAcceptedAfter(after);
     }
 }

@@ -252,6 +252,7 @@ public final class PlacementController {
 
     private void reviewStage(Fork fork, Orders orders) {
         ShardId shard = fork.shard();
+        stuck.unloggedConsent(shard).ifPresent(orders::make);
         if (stuck.isGivenUp(shard) || (stuck.includes(shard) && disksThrough(shard, map.lastPlaceIn(fork)) > 0)) {
             // Its replicas copy what one of them has stored. Whoever reads into the rest is told that it is lost.
             orders.make(new Change.ForkStaged(shard, Fork.Stage.FINISHED));

@@ -1,13 +1,16 @@
 package dev.millrace.cluster.placement;
 
 import dev.millrace.cluster.ticks.NodeReport;
+import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Fork;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.ShardMap;
+import dev.millrace.engine.time.Edition;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Finds the forks in which no replica gets any further, as when no heap has room for the checkpoint. Such a fork holds the log's cut even
@@ -76,6 +79,22 @@ final class StuckForks {
         return standstill != null && standstill.acceptedAt <= view.time() - LAST_CHANCE_MS;
     }
 
+    /** What the log has yet to be told of a consent, so that the next leader knows that it was for this fork. */
+    Optional<Change> unloggedConsent(ShardId fork) {
+        Standstill standstill = standstills.get(fork);
+        return standstill != null
+                        && view.follows(Edition.EIGHTH)
+                        && view.losses().isAcceptedAfter(standstill.toldAt)
+                        && !hasLoggedConsent(fork, standstill)
+                ? Optional.of(new Change.StuckForkAccepted(fork, standstill.through, standstill.floor))
+                : Optional.empty();
+    }
+
+    private boolean hasLoggedConsent(ShardId fork, Standstill standstill) {
+        Change.StuckForkAccepted logged = view.losses().consentFor(fork);
+        return logged != null && standstill.through <= logged.through() && standstill.floor <= logged.floor();
+    }
+
     /** A replica that is silent may have the windows, or the room to make them. */
     private boolean isHeardInFull(ShardId fork) {
         return view.replicaMembers(fork.partition()).stream()
@@ -102,6 +121,9 @@ final class StuckForks {
         if (standstill.toldAt < view.losses().acceptedAt()) {
             standstill.acceptedAt =
                     Math.min(standstill.acceptedAt, view.losses().acceptedAt());
+        }
+        if (hasLoggedConsent(fork.shard(), standstill)) {
+            standstill.acceptedAt = Math.min(standstill.acceptedAt, view.time());
         }
         return standstill;
     }

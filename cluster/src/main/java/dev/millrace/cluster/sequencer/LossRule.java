@@ -84,6 +84,7 @@ final class LossRule {
     private void name(Submission.GiveUp request) {
         ShardId shard = request.shard();
         if (request.after() >= view.cutOf(shard)
+                && !view.losses().hasConsentEnded()
                 && request.floor() == view.shardMap().floorOf(shard)
                 && view.losses().soundThrough(shard, request.knownAt()) == Long.MAX_VALUE) {
             make.accept(

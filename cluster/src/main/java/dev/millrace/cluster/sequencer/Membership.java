@@ -32,6 +32,13 @@ final class Membership {
             }
             return;
         }
+        // The operator has already given up all that a member had if it is written off.
+        if (previous != null
+                && !view.isWrittenOff(previous)
+                && view.follows(Edition.EIGHTH)
+                && view.lossAcceptedThrough() > 0) {
+            changes.accept(new Change.ConsentEnded());
+        }
         int id = previous == null ? view.members().size() : previous.id();
         Member.Standing standing = standingOf(admit, previous);
         change(new Member(

@@ -374,7 +374,7 @@ public final class SequencerState {
         } else if (submission instanceof Submission.Numbered numbered) {
             return carryOutOnce(numbered);
         } else if (submission instanceof Submission.Consent consent) {
-            return view.time() <= consent.deadline() ? carryOut(consent.word()) : Submission.Consent.LAPSED;
+            return consent.holdsIn(view) ? carryOut(consent.word()) : Submission.Consent.LAPSED;
         } else if (submission instanceof Submission.SetStanding set) {
             return audited(set.caller(), () -> membership.setStanding(set));
         } else if (submission instanceof Submission.Drain drain) {

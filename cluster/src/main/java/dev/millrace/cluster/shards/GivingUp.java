@@ -3,8 +3,10 @@ package dev.millrace.cluster.shards;
 import dev.millrace.cluster.coverage.BatchRef;
 import dev.millrace.cluster.coverage.Epoch;
 import dev.millrace.cluster.log.BatchSource;
+import dev.millrace.cluster.ticks.Starts;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.Submission;
 import java.util.ArrayDeque;
@@ -25,15 +27,17 @@ final class GivingUp {
 
     private final ShardId shard;
     private final Ticks ticks;
+    private final Starts starts;
     private final ClusterView view;
     private final BatchSource source;
 
     private Submission.@Nullable GiveUp request;
     private boolean busy;
 
-    GivingUp(ShardId shard, Ticks ticks, BatchSource source) {
+    GivingUp(ShardId shard, Ticks ticks, Starts starts, BatchSource source) {
         this.shard = shard;
         this.ticks = ticks;
+        this.starts = starts;
         this.source = source;
         view = ticks.view();
     }
@@ -71,9 +75,30 @@ final class GivingUp {
     void conclude(boolean noReplicaIsFurther) {
         if (request != null && noReplicaIsFurther) {
             busy = true;
-            ticks.submit(request, outcome -> busy = false);
+            submit(request, view.members(), () -> busy = false);
         }
         request = null;
+    }
+
+    /** For a shard of which no replica has a checkpoint. */
+    void restartIfAccepted() {
+        if (view.losses().isAcceptedSince(view.cut())) {
+            submit(
+                    new Submission.RestartShard(shard, view.cutOf(shard)),
+                    view.replicaMembers(shard.partition()),
+                    () -> {});
+        }
+    }
+
+    /** A witness that has started again may have lost more than was accepted. The log must know of that start before it decides. */
+    private void submit(Submission submission, List<Member> witnesses, Runnable then) {
+        starts.areAdmitted(witnesses, areAdmitted -> {
+            if (areAdmitted) {
+                ticks.submit(submission, outcome -> then.run());
+            } else {
+                then.run();
+            }
+        });
     }
 
     private void sift(Deque<BatchRef> lacking, List<BatchRef> gone, Consumer<List<BatchRef>> then) {

@@ -12,7 +12,6 @@ import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Fork;
 import dev.millrace.cluster.view.NamedLosses;
 import dev.millrace.cluster.view.ShardId;
-import dev.millrace.cluster.view.Submission;
 import dev.millrace.engine.BlockBuilder;
 import dev.millrace.engine.Outgrowth;
 import dev.millrace.engine.QueryStop;
@@ -79,7 +78,7 @@ final class Replica {
         view = context.ticks().view();
         fork = view.shardMap().fork(shard);
         copying = context.copies().newClaim();
-        givingUp = new GivingUp(shard, context.ticks(), context.batches());
+        givingUp = new GivingUp(shard, context.ticks(), context.starts(), context.batches());
         lossesKnownAt = view.losses().latestAt();
         gate = new ResultGate(shard, context);
         failedSteps = new FailedSteps(shard, context);
@@ -380,9 +379,7 @@ final class Replica {
             report(
                     "every copy of the windows of shard " + shard + " is gone",
                     "restore a backup, or run 'millrace accept-loss' to stop its queries and go on");
-            if (view.losses().isAcceptedSince(view.cut())) {
-                context.ticks().submit(new Submission.RestartShard(shard, view.cutOf(shard)), outcome -> {});
-            }
+            givingUp.restartIfAccepted();
         }
     }
 

@@ -8,6 +8,7 @@ import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.runtime.PeerHealth;
 import dev.millrace.cluster.tables.TableHost;
+import dev.millrace.cluster.ticks.Starts;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.ClusterView;
 import java.util.concurrent.atomic.AtomicLong;
@@ -23,6 +24,7 @@ import java.util.concurrent.atomic.AtomicLong;
 record ShardContext(
         Environment environment,
         Ticks ticks,
+        Starts starts,
         PeerHealth health,
         TickHistory history,
         BatchSource batches,

@@ -15,6 +15,7 @@ import dev.millrace.cluster.runtime.Transfers;
 import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.tables.TableHost;
 import dev.millrace.cluster.ticks.NodeReport;
+import dev.millrace.cluster.ticks.Starts;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.Member;
@@ -90,6 +91,7 @@ public final class ShardHost implements Ticks.Listener {
             Log log,
             TableHost tables,
             Transfers transfers,
+            Starts starts,
             Delivery delivery,
             RerunRequests reruns,
             long shardBudget) {
@@ -117,6 +119,7 @@ public final class ShardHost implements Ticks.Listener {
         context = new ShardContext(
                 environment,
                 ticks,
+                starts,
                 messenger.health(),
                 log.history(),
                 log.batches(),

@@ -6,6 +6,7 @@ import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.runtime.Pauses;
+import dev.millrace.cluster.ticks.Starts;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Caller;
 import dev.millrace.cluster.view.Member;
@@ -15,6 +16,7 @@ import dev.millrace.engine.time.Edition;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.ProducerNumber;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -38,20 +40,26 @@ public final class StandingChanges {
             "this node has just been paused, and cannot tell whether the command was meant for an earlier loss."
                     + " Nothing was done; ask another node, or this one again in 10 s");
 
+    /** @param address of the member that it is about, or null if it is about them all */
+    private record Word(Submission request, @Nullable String address) {}
+
     private final Clock clock;
     private final Loop loop;
     private final Messenger messenger;
     private final Ticks ticks;
+    private final Starts starts;
     private final Consensus consensus;
     private final OwedEntries owed;
     private final Pauses pauses;
 
-    public StandingChanges(Environment environment, Messenger messenger, Ticks ticks, Consensus consensus) {
+    public StandingChanges(
+            Environment environment, Messenger messenger, Ticks ticks, Starts starts, Consensus consensus) {
         clock = environment.clock();
         loop = environment.loop();
         owed = new OwedEntries(environment, ticks);
         this.messenger = messenger;
         this.ticks = ticks;
+        this.starts = starts;
         this.consensus = consensus;
         pauses = new Pauses(environment.clock(), CONSENT_LASTS_MS);
         loop.every(CONSENT_LASTS_MS / 4, pauses::look);
@@ -99,7 +107,7 @@ public final class StandingChanges {
                 () -> reply.complete(null),
                 () -> tellRaftAndSubmit(
                         consensus::acceptLoss,
-                        once.apply(new Submission.AcceptLoss(caller)),
+                        new Word(once.apply(new Submission.AcceptLoss(caller)), null),
                         new Submission.Unconfirmed(caller, "accept_loss_unconfirmed", "cluster"),
                         outcome -> answer(outcome, reply, () -> reply.complete(null))));
     }
@@ -139,7 +147,7 @@ public final class StandingChanges {
             Caller caller, String address, UnaryOperator<Submission> once, CompletableFuture<Void> reply) {
         tellRaftAndSubmit(
                 () -> consensus.declareLost(address),
-                once.apply(new Submission.SetStanding(caller, address, Member.Standing.LOST)),
+                new Word(once.apply(new Submission.SetStanding(caller, address, Member.Standing.LOST)), address),
                 new Submission.Unconfirmed(caller, "declare_node_lost_unconfirmed", address),
                 outcome -> answer(outcome, reply, () -> replyWhenUnseated(address, REPLACE_VOTER_WITHIN_MS, reply)));
     }
@@ -152,8 +160,7 @@ public final class StandingChanges {
      * Raft is told directly, because there may be no leader until it knows. If the log does not take the word, only its audit entry is
      * sent again. The request itself could land long after its sender was told that it had failed.
      */
-    private void tellRaftAndSubmit(
-            Runnable tellRaft, Submission word, Submission.Unconfirmed entry, Consumer<Outcome> then) {
+    private void tellRaftAndSubmit(Runnable tellRaft, Word word, Submission.Unconfirmed entry, Consumer<Outcome> then) {
         if (pauses.hasOneEndedWithin(BACKLOG_READ_WITHIN_MS)) {
             then.accept(MAY_BE_OLD);
             return;
@@ -191,23 +198,39 @@ public final class StandingChanges {
      * A link may hold the word for any length of time, so it gets a deadline by the log's own clock. Only a fresh tick tells that clock
      * and the edition, since this node may have had no leader for long, or have an empty folder.
      */
-    private void submitConsent(Submission word, Consumer<Outcome> then) {
+    private void submitConsent(Word word, Consumer<Outcome> then) {
         submitBy(clock.steadyMs() + Ticks.SUBMIT_WITHIN_MS, word, then);
     }
 
-    private void submitBy(long lapsesAtMs, Submission word, Consumer<Outcome> then) {
+    private void submitBy(long lapsesAtMs, Word word, Consumer<Outcome> then) {
         ticks.submit(new Submission.Barrier(), outcome -> {
             long leftMs = lapsesAtMs - clock.steadyMs();
             if (leftMs <= 0 || pauses.hasOneEndedWithin(BACKLOG_READ_WITHIN_MS)) {
                 then.accept(new Outcome.Unknown());
             } else if (outcome instanceof Outcome.Unknown) {
                 submitBy(lapsesAtMs, word, then);
-            } else if (ticks.view().follows(Edition.EIGHTH)) {
-                ticks.submit(new Submission.Consent(word, ticks.view().time() + leftMs), then);
+            } else if (!ticks.view().follows(Edition.EIGHTH)) {
+                ticks.submit(word.request(), then);
+            } else if (word.address() != null) {
+                submitUntil(ticks.view().time() + leftMs, word, then);
             } else {
-                ticks.submit(word, then);
+                // The nodes that caused the loss may be joining just now, which would end the consent.
+                long deadline = ticks.view().time() + leftMs;
+                starts.awaitAdmissions(leftMs / 2, () -> submitUntil(deadline, word, then));
             }
         });
+    }
+
+    private void submitUntil(long deadline, Word word, Consumer<Outcome> then) {
+        if (pauses.hasOneEndedWithin(BACKLOG_READ_WITHIN_MS)) {
+            then.accept(new Outcome.Unknown());
+            return;
+        }
+        List<Long> startIds = ticks.view().members().stream()
+                .filter(member -> word.address() == null || member.address().equals(word.address()))
+                .map(Member::startId)
+                .toList();
+        ticks.submit(new Submission.Consent(word.request(), deadline, startIds), then);
     }
 
     private void answer(Outcome outcome, CompletableFuture<Void> reply, Runnable onDone) {

@@ -106,7 +106,9 @@ public sealed interface Change
                 Change.SourceLost,
                 Change.WatermarksAtLosses,
                 Change.StartDoubted,
-                Change.HoldOwed {
+                Change.HoldOwed,
+                Change.ConsentEnded,
+                Change.StuckForkAccepted {
     /** Up to the tick with this time, the log is judged by the edition before. In a new cluster that is the first tick. */
     interface NewRules {
         Edition edition();
@@ -367,6 +369,12 @@ public sealed interface Change
 
     /** The time of the tick with the newest {@link LossAccepted}. */
     record LossAcceptedAt(long time) implements Change {}
+
+    /** A member has started again since the newest {@link LossAccepted}, and may have lost more. From {@link Edition#EIGHTH}. */
+    record ConsentEnded() implements Change {}
+
+    /** The consent that is in force was for this fork too, unless it gets any further. From {@link Edition#EIGHTH}. */
+    record StuckForkAccepted(ShardId shard, long through, long floor) implements Change {}
 
     /** Every copy of the shard's windows is gone. It begins again from nothing after this tick, which stops its queries. */
     record ShardRestarted(ShardId shard, long time, long tickIndex) implements Change {}

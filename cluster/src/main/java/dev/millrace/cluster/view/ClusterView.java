@@ -314,9 +314,9 @@ public final class ClusterView {
         return pace.shardsLateMs;
     }
 
-    /** See {@link Change.LossAccepted}. */
+    /** See {@link Change.LossAccepted}. It is 0 once that consent has ended. */
     public long lossAcceptedThrough() {
-        return losses.acceptedThrough;
+        return losses.named.hasConsentEnded() ? 0 : losses.acceptedThrough;
     }
 
     /** By an operator. One that the leader has given up on is lost too, but may well return. */

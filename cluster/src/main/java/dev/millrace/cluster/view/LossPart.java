@@ -16,6 +16,8 @@ final class LossPart implements ViewPart {
     public void declare(Cases<Change> changes) {
         changes.on(Change.LossAccepted.class, accepted -> acceptedThrough = accepted.throughTick());
         changes.on(Change.LossAcceptedAt.class, accepted -> named.accept(accepted));
+        changes.on(Change.ConsentEnded.class, ended -> named.endConsent());
+        changes.on(Change.StuckForkAccepted.class, fork -> named.add(fork));
         changes.on(Change.ShardRestarted.class, restarted -> named.add(restarted));
         changes.on(Change.LossNamed.class, loss -> named.add(loss));
         changes.on(Change.LogResumed.class, resumed -> named.add(resumed));

@@ -22,11 +22,28 @@ public final class NamedLosses {
     private final Map<ShardId, Change.ShardRestarted> restarts = new LinkedHashMap<>();
     private final Map<Long, Change.LossToldFrom> toldByTime = new LinkedHashMap<>();
     private final List<Change.LogResumed> resumptions = new ArrayList<>();
+    private final Map<ShardId, Change.StuckForkAccepted> stuckForks = new LinkedHashMap<>();
     private long acceptedAt;
+    private boolean hasConsentEnded;
 
     /** Whether an operator has accepted a loss since every shard was last known to be safe. */
     public boolean isAcceptedSince(Change.Cut cut) {
-        return acceptedAt > cut.time();
+        return isAcceptedAfter(cut.time());
+    }
+
+    /** Whether an operator has accepted a loss after this time, and no member can have lost more since. */
+    public boolean isAcceptedAfter(long time) {
+        return acceptedAt > time && !hasConsentEnded;
+    }
+
+    /** See {@link Change.ConsentEnded}. */
+    public boolean hasConsentEnded() {
+        return hasConsentEnded;
+    }
+
+    /** Null unless the consent that is in force was for this fork. */
+    public Change.@Nullable StuckForkAccepted consentFor(ShardId fork) {
+        return stuckForks.get(fork);
     }
 
     /** When an operator last accepted a loss, or 0. */
@@ -154,11 +171,27 @@ public final class NamedLosses {
         changes.addAll(toldByTime.values());
         changes.addAll(resumptions);
         changes.add(new Change.LossAcceptedAt(acceptedAt));
+        changes.addAll(stuckForks.values());
+        if (hasConsentEnded) {
+            changes.add(new Change.ConsentEnded());
+        }
         return changes;
     }
 
     void accept(Change.LossAcceptedAt accepted) {
         acceptedAt = accepted.time();
+        hasConsentEnded = false;
+    }
+
+    void endConsent() {
+        hasConsentEnded = true;
+        stuckForks.clear();
+    }
+
+    void add(Change.StuckForkAccepted fork) {
+        if (!hasConsentEnded) {
+            stuckForks.put(fork.shard(), fork);
+        }
     }
 
     void add(Change.ShardRestarted restarted) {

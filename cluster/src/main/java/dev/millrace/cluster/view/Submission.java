@@ -245,10 +245,16 @@ public sealed interface Submission
      * An operator's word on what is lost now. From the eighth edition.
      *
      * @param deadline a tick with a later time must refuse it, since more may have been lost while it was on its way
+     * @param startIds so must a log in which one of these is no longer its member's newest. The log's time may stand still over a restart
      */
-    record Consent(Submission word, long deadline) implements Submission {
+    record Consent(Submission word, long deadline, List<Long> startIds) implements Submission {
         public static final Outcome LAPSED = new Outcome.Refused(
                 ErrorCode.UNAVAILABLE,
-                "the command took too long to reach the leader; send it again if you still mean it");
+                "the command took too long to reach the leader, or a node started again meanwhile; send it again if you still mean it");
+
+        public boolean holdsIn(ClusterView view) {
+            return view.time() <= deadline
+                    && view.members().stream().map(Member::startId).toList().containsAll(startIds);
+        }
     }
 }
