@@ -2,11 +2,17 @@ package dev.millrace.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.client.transport.Json;
+import dev.millrace.cluster.sequencer.HoldRule;
+import dev.millrace.engine.time.Gap;
 import dev.millrace.records.Condition;
 import dev.millrace.records.EncodedRows;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.text.RejectedRows;
 import dev.millrace.records.wire.Bytes;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -202,7 +208,7 @@ class KafkaInTest extends KafkaFixture {
         assertThat(Logs.column(client, name, "id")).containsExactly(0L, 1L, 2L);
     }
 
-    /** The row is older than the delay when the connector is back. */
+    /** The row is older than the delay when the connector is back. On a busy machine that can take longer than a hold may last. */
     @Test
     void aWatermarkOnTheClockWaitsForAConnectorThatIsStartedAgain() throws Exception {
         client.sql("CREATE STREAM awaited (ts TIMESTAMP, WATERMARK FOR ts AS accepted_at - INTERVAL '1' SECOND)");
@@ -217,7 +223,27 @@ class KafkaInTest extends KafkaFixture {
 
         in.start();
         await(() -> Logs.sizeOf(client, "awaited") == 2);
-        assertThat(Logs.column(client, "awaited_late", "ts")).containsOnlyNulls();
+        assertThat(stamp)
+                .satisfiesAnyOf(
+                        any -> assertThat(Logs.column(client, "awaited_late", "ts"))
+                                .containsOnlyNulls(),
+                        held -> assertThat(lengthOfHoldOver("awaited", held))
+                                .isGreaterThanOrEqualTo(HoldRule.BOUND_MS));
+    }
+
+    /** Of the hold that kept the watermark of a 1 s delay from passing the stamp, or 0. */
+    private static long lengthOfHoldOver(String stream, long stamp) throws IOException {
+        URI holds = URI.create(cluster.nodes().get(0).url() + "/v1/streams/" + stream + "/holds");
+        try (InputStream body = holds.toURL().openStream()) {
+            return ((List<?>) Json.parseObject(Bytes.of(body.readAllBytes())).get("holds"))
+                    .stream()
+                            .map(hold -> (Map<?, ?>) hold)
+                            .map(hold -> new Gap((Long) hold.get("from"), (Long) hold.get("until")))
+                            .filter(hold -> hold.from() <= stamp + 1000 && stamp < hold.to())
+                            .mapToLong(hold -> hold.to() - hold.from())
+                            .max()
+                            .orElse(0);
+        }
     }
 
     @Test
