@@ -6,7 +6,8 @@
 
 **Cause.** A query lacked a source's rows only if it had run during the loss. That is right for a stream, since a replacement starts afresh, but a table outlives the definition.
 
-**Fix.** A replacement that joins the table lacks what the name's earlier definitions lacked, back to the last `DROP` (`SourceReaders`).
+**Fix.** A replacement that joins the table lacks what the name's earlier definitions lacked, back to the last `DROP`, or to one that did not join it (`SourceReaders`).
+At first it looked past such a definition too, so a new table of the same name inherited the loss. A model testing this fix found that.
 
 **Cost.** A running subscriber gets that notice once more when a replacement takes over. A sink does not post it again.
 

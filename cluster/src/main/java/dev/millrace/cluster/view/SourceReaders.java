@@ -34,7 +34,7 @@ public final class SourceReaders {
 
     /**
      * The query, if it ran then and the rows were records of its stream, or changes of a table that it joined. A table goes on lacking them, so for
-     * a replacement that joins it too, it is the definition that ran then.
+     * a replacement that has joined it ever since, it is the definition that ran then.
      */
     private static @Nullable QueryInfo lifeThatMissed(
             QueryInfo query, Change.SourceLost loss, Catalog catalog, PlanFacts plans) {
@@ -47,11 +47,19 @@ public final class SourceReaders {
             return query;
         }
         long firstId = Lives.firstDefinitionOf(query, catalog).id();
-        return catalog.rememberedLives(query.name()).stream()
-                .filter(life -> firstId <= life.id() && life.id() < query.id())
-                .filter(life -> Lives.ranIn(life, loss.span()) && joinsSourceOf(life, loss, catalog, plans))
-                .findFirst()
-                .orElse(null);
+        QueryInfo missed = null;
+        for (QueryInfo life : catalog.rememberedLives(query.name())) {
+            if (life.id() < firstId || life.id() >= query.id()) {
+                continue;
+            }
+            if (!joinsSourceOf(life, loss, catalog, plans)) {
+                // The table's name may have passed to another meanwhile.
+                missed = null;
+            } else if (missed == null && Lives.ranIn(life, loss.span())) {
+                missed = life;
+            }
+        }
+        return missed;
     }
 
     /** The table may be dropped by now. */

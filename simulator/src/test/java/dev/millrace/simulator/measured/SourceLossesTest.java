@@ -248,6 +248,12 @@ final class SourceLossesTest {
         replace(desk, JOINING.formatted("ts", 0).replace("JOIN t USING (kw)", ""));
 
         assertThat(desk.notices(new Cursor("q", null))).isEmpty();
+
+        desk.sql("DROP TABLE t; CREATE TABLE t (kw BIGINT PRIMARY KEY, v INT)");
+        replace(desk, JOINING.formatted("ts", 1));
+        assertThat(desk.notices(new Cursor("q", null)))
+                .as("for a new table of that name")
+                .isEmpty();
     }
 
     @Test
