@@ -100,6 +100,11 @@ public final class Delivery {
         subscriptions.passDeleted(query, after, then);
     }
 
+    /** See {@link Subscriptions#passNextDeleted}. */
+    public void passNextDeleted(Name query, long after, LongConsumer then) {
+        subscriptions.passNextDeleted(query, after, then);
+    }
+
     /** What an operator should know, in plain sentences. */
     public List<String> problems() {
         List<String> problems = new ArrayList<>(publisher.problems());

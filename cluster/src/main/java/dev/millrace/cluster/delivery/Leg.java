@@ -119,6 +119,10 @@ final class Leg {
     }
 
     void fail(MillraceException error) {
+        if (error instanceof ResultsDeleted && !isClosed()) {
+            // A reader may want no more than the name's earlier query gave.
+            subscription.contain(subscription::beat);
+        }
         if (!isClosed()) {
             subscription.fail(error);
         }

@@ -26,6 +26,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
 
 /** The subscriptions on this node: how they begin, and what ticks and time do to them. */
@@ -112,7 +113,7 @@ final class Subscriptions implements Ticks.Listener {
     private void offer(OpenSubscription subscription, List<Start> starts, CompletableFuture<Subscription> reply) {
         if (subscription.isForUser()) {
             new RetentionCheck(view, reader, () -> reply.complete(subscription), reply::completeExceptionally)
-                    .start(starts);
+                    .checkNext(starts);
         } else {
             reply.complete(subscription);
         }
@@ -120,17 +121,27 @@ final class Subscriptions implements Ticks.Listener {
 
     /** Gives the cursor, moved past whatever the replicas have deleted. If they cannot tell, the read that follows will say why. */
     void passDeleted(Name query, long after, LongConsumer then) {
-        new RetentionCheck(view, reader, () -> then.accept(after), refusal -> {
-                    if (refusal instanceof ResultsDeleted deleted
-                            && deleted.throughEnd() > after
-                            && deleted.throughEnd() != LastEnds.UNKNOWN) {
-                        passDeleted(query, deleted.throughEnd(), then);
-                    } else {
-                        then.accept(after);
-                    }
-                })
-                .start(List.of(
-                        new Start(new Cursor(query.key(), after), view.catalog().lives(query), after, false)));
+        pass(query, after, RetentionCheck::checkAll, then);
+    }
+
+    /** The same, but it passes no result of an earlier query that is still kept. */
+    void passNextDeleted(Name query, long after, LongConsumer then) {
+        pass(query, after, RetentionCheck::checkNext, then);
+    }
+
+    private void pass(Name query, long after, BiConsumer<RetentionCheck, List<Start>> how, LongConsumer then) {
+        RetentionCheck check = new RetentionCheck(view, reader, () -> then.accept(after), refusal -> {
+            if (refusal instanceof ResultsDeleted deleted
+                    && deleted.throughEnd() > after
+                    && deleted.throughEnd() != LastEnds.UNKNOWN) {
+                pass(query, deleted.throughEnd(), how, then);
+            } else {
+                then.accept(after);
+            }
+        });
+        how.accept(
+                check,
+                List.of(new Start(new Cursor(query.key(), after), view.catalog().lives(query), after, false)));
     }
 
     @Override

@@ -351,7 +351,7 @@ final class Attempt implements Poster.Owner {
             tellOfLoss(position.after(), view.time(), position.over());
         } else {
             busy = true;
-            context.delivery().passDeleted(sink.query(), position.after(), kept -> {
+            context.delivery().passNextDeleted(sink.query(), position.after(), kept -> {
                 long end = kept > position.after()
                         ? kept
                         : life.clock().endAt(view.expiredThrough(life.retentionMs()), view);

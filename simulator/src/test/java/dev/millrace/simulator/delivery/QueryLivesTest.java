@@ -129,6 +129,12 @@ final class QueryLivesTest {
         Reader reader = rig.read(3, NAME, first.startsAt() + 500);
         rig.world.runFor(1_000);
 
+        assertThat(story(reader)).containsExactly("Window 0", "Ended 0");
+        assertThat(reader.error.code()).isEqualTo(ErrorCode.PAST_RETENTION);
+        assertThat(reader.progress).isLessThanOrEqualTo(brief.startsAt());
+
+        reader.connect(3);
+        rig.world.runFor(1_000);
         assertThat(reader.wasRefused()).isTrue();
         assertThat(reader.error.code()).isEqualTo(ErrorCode.PAST_RETENTION);
     }
