@@ -9,6 +9,6 @@
 **Fix.** `LeastSetting` stores the value. A lower one counts at once, and a higher one when all has been read that the topic had when it was first seen.
 A value that no connector of this release has seen leaves no trace in Kafka but holes, which look like those of transactions.
 
-**Cost.** One more position, and one more question to Kafka every 2 s. If the setting is raised during an outage, a transaction's hole can stop the connector though nothing was lost.
+**Cost.** One more position, and one more question to Kafka every 2 s. If the setting is raised during an outage, a transaction's hole can stop the connector though nothing was lost. A tester met that by raising the lag and then turning compaction on. The other order loses rows and leaves the same settings, so the stop stays.
 
 **Tests.** `KafkaChangedTopicsTest.alsoIfItsLagHasBeenRaisedSince` and `andSoIsATableWhoseTombstonesAreNowKeptLonger`.

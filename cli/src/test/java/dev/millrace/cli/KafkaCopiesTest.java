@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.millrace.connector.Fields;
 import dev.millrace.connector.SoleWriter;
+import dev.millrace.connector.Source;
 import dev.millrace.connector.Target;
 import java.nio.file.Files;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -30,6 +32,25 @@ class KafkaCopiesTest extends KafkaFixture {
         assertThat(client.position("busy", "source").join())
                 .as("its own position")
                 .isEmpty();
+    }
+
+    /** The writer does nothing between its signs. The standby's looks are counted, so no time is judged. */
+    @Test
+    void aStandbyWaitsLongerWhileTheWriterWarnsOfPauses() {
+        client.sql("CREATE STREAM paused (id BIGINT)");
+        Target target = Target.open(client, "paused", Fields.BY_NAME, line -> {});
+        SoleWriter writer = target.soleWriter("source");
+        writer.write(Source.NO_ROWS, "first", null);
+        List<Integer> looks = new ArrayList<>();
+
+        for (boolean mayPause : List.of(true, false)) {
+            writer.warnOfPauses(mayPause);
+            List<String> seen = new ArrayList<>();
+            target.soleWriter("source").standBy(() -> {}, seen::add);
+            looks.add(seen.size());
+        }
+
+        assertThat(looks).containsExactly(201, 11);
     }
 
     @Test

@@ -15,7 +15,11 @@ final class Pulse {
     private static final ScheduledExecutorService TIMER =
             new ScheduledThreadPoolExecutor(1, new DefaultThreadFactory("connector-pulse", true));
 
+    /** Ends the position while the writer may pause for long. */
+    private static final String MAY_PAUSE = " may-pause";
+
     private final Source source;
+    private volatile boolean mayPause;
 
     Pulse(Source.Destination stream, String writer) {
         source = new Source(stream, "pulse:" + writer);
@@ -23,6 +27,18 @@ final class Pulse {
 
     CompletableFuture<String> look() {
         return source.load().thenApply(loaded -> source.position());
+    }
+
+    /** Whether the position that it last knew says so. */
+    boolean warnsOfPauses() {
+        return source.position().endsWith(MAY_PAUSE);
+    }
+
+    void warnOfPauses(boolean mayPause) {
+        this.mayPause = mayPause;
+        if (warnsOfPauses() != mayPause) {
+            CompletableFuture.runAsync(this::beat, TIMER).join();
+        }
     }
 
     <T> T during(Supplier<T> work) {
@@ -37,9 +53,10 @@ final class Pulse {
 
     private void beat() {
         try {
-            Attempts.await(source.move(Source.NO_ROWS, UUID.randomUUID().toString()));
+            Attempts.await(source.move(Source.NO_ROWS, UUID.randomUUID() + (mayPause ? MAY_PAUSE : "")));
         } catch (MillraceException failure) {
             // Another copy may have moved it. Any other failure is the work's to meet.
+            mayPause = false; // A copy that has lost its turn must not leave that behind. The writer says it again.
             source.load().exceptionally(again -> null).join();
         }
     }

@@ -21,6 +21,8 @@ public final class SoleWriter {
     /** They are counted, and not timed, so that a stall of the cluster does not look like the writer's. */
     private static final int QUIET_LOOKS = 10;
 
+    private static final int QUIET_LOOKS_IN_A_PAUSE = 200;
+
     private final String name;
     private final Source source;
     private final Pulse pulse;
@@ -58,7 +60,7 @@ public final class SoleWriter {
     public void standBy(Runnable onRival, Consumer<String> check) {
         String signs = look(check);
         boolean hasSeenRival = false;
-        for (int quiet = 0; quiet < QUIET_LOOKS && !position().isEmpty() && !isWriter(); ) {
+        for (int quiet = 0; quiet < quietLooks() && !position().isEmpty() && !isWriter(); ) {
             String seen = signs;
             Attempts.sleep(LOOK_MS);
             signs = look(check);
@@ -79,6 +81,18 @@ public final class SoleWriter {
     /** The other copies go on standing by for as long as the work takes, if this one runs and reaches the cluster. */
     public <T> T whileBusy(Supplier<T> work) {
         return pulse.during(work);
+    }
+
+    /**
+     * While this holds, the other copies wait for 20 s of silence. It is for a writer that would lose much work with its turn, and whose
+     * heap is so full that collecting it stops every thread for seconds.
+     */
+    public void warnOfPauses(boolean mayPause) {
+        pulse.warnOfPauses(mayPause);
+    }
+
+    private int quietLooks() {
+        return pulse.warnsOfPauses() ? QUIET_LOOKS_IN_A_PAUSE : QUIET_LOOKS;
     }
 
     private String look(Consumer<String> check) {

@@ -46,8 +46,9 @@ public final class Brokers {
             ProducerConfig.TRANSACTION_TIMEOUT_CONFIG,
             30_000);
 
-    /** For all of a topic's partitions, since each may have a fetch waiting its turn. */
-    private static final int FETCHED_BYTES = 16 << 20;
+    /** For all of a topic's partitions, since each may have a fetch waiting its turn. Messages take several times their bytes of the heap. */
+    private static final int FETCHED_BYTES =
+            (int) Math.min(16 << 20, Runtime.getRuntime().maxMemory() / 32);
 
     private final Map<String, Object> settings = new HashMap<>(DEFAULTS);
 

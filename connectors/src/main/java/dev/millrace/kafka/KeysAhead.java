@@ -32,6 +32,7 @@ final class KeysAhead implements KeyOrder {
     record Sight(int partition, List<Message> messages, long upTo) {}
 
     private static final int LEAST_TO_PRUNE = 1 << 16;
+    private static final long FAR_AHEAD_MESSAGES = 500_000;
 
     /** Besides the key's own bytes and its tracks. */
     private static final long BYTES_PER_KEY = 32;
@@ -141,6 +142,14 @@ final class KeysAhead implements KeyOrder {
             }
         }
         return feed;
+    }
+
+    /** Whether it has seen so many messages that have yet to pass that its index may be large, and slow to build again. */
+    boolean isFarAhead() {
+        return feeds.stream()
+                        .mapToLong(feed -> Math.max(0, seenUpTo(feed) - feed.passedUpTo()))
+                        .sum()
+                > FAR_AHEAD_MESSAGES;
     }
 
     /** With the room for detail that is yet to be read. */

@@ -143,6 +143,11 @@ final class StreamWriter {
         });
     }
 
+    /** See {@link TopicPositions#warnOfPauses}. */
+    void warnOfPauses(boolean mayPause) {
+        positions.warnOfPauses(mayPause);
+    }
+
     Mark mark(int partition) {
         return positions.mark(partition);
     }
@@ -167,7 +172,7 @@ final class StreamWriter {
                     rejected.stream().map(at -> Mark.parse(at.position())).toList();
             Slice filling =
                     new Slice(schema, target.fields(), judged, strayKeys.position(), fromZero.isShown(), skipsLost);
-            merge.drain(feed -> filling.offer(feed.head()));
+            whileBusy(() -> merge.drain(feed -> filling.offer(feed.head())));
             slice = filling;
             if (slice.countsFromZero()) {
                 fromZero.onShown();

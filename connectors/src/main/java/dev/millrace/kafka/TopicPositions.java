@@ -77,6 +77,11 @@ final class TopicPositions {
         return topic.whileBusy(work);
     }
 
+    /** See {@link SoleWriter#warnOfPauses}. */
+    void warnOfPauses(boolean mayPause) {
+        topic.warnOfPauses(mayPause);
+    }
+
     /** Writes an empty round, unless one was written lately with the same progress. */
     void showSignOfLife(@Nullable SentThrough through) {
         if (System.nanoTime() - writtenAtNanos > SIGN_OF_LIFE_NANOS || !Objects.equals(through, stated)) {

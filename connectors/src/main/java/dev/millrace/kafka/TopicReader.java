@@ -240,6 +240,7 @@ final class TopicReader {
             isScouting = false;
             moved = hasWork && write(polled, partitions);
             writer.showSignOfLife(progress);
+            writer.warnOfPauses(keys instanceof KeysAhead ahead && ahead.isFarAhead());
             writer.shortfall().report(log);
             if (!hasWork || moved || merge.awaited() == null) {
                 unhinderedAtNanos = System.nanoTime();
@@ -350,7 +351,7 @@ final class TopicReader {
                 keyMoves.onEnds(ends);
             });
         }
-        isScouting = keys.lookOn();
+        writer.whileBusy(() -> isScouting = keys.lookOn());
         if (!schema.isTable() && keyMoves.haveJustBeenRead()) {
             keyMoves.noteAsRead();
             mergeAfresh();
