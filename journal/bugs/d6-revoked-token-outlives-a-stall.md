@@ -8,6 +8,8 @@
 
 **Fix.** A subscription's lines wait while its token cannot be checked, by the rule that refuses new requests. They go on after a fresh tick. If none comes in 2 s, the subscription ends with a retryable error, and they are dropped.
 
-**Tests.** `AccessTest.aNodeThatStoodStillAndIsCutOffGivesARevokedTokenNothing` failed in both its cases. `aGoodTokenKeepsItsSubscriptionWhileItsNodeStandsStill` keeps what D6's fix gained.
+**A second cause.** A model that tested this on real nodes found that a cursor with `raised` was not held. The wrapper that puts the raised keys first did not pass the doubt on. It now does, and keeps those keys back too.
+
+**Tests.** `AccessTest.aNodeThatStoodStillAndIsCutOffGivesARevokedTokenNothing` failed in each of its cases, as did `norWhatIsRaised...`. `aGoodTokenKeepsItsSubscriptionWhileItsNodeStandsStill` keeps what D6's fix gained.
 
 **Cost.** With tokens, results come up to 50 ms later after a stall of over 2 s, and a node whose ticks stay over 2 s old sends its subscribers away.

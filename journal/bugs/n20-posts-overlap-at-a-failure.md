@@ -13,7 +13,7 @@ But a busy sink nearly always has a post under way, so each dead node would hold
 An earlier fix held further posts back instead. Those pages waited, so it gave up after 2 s and posted again, and the node's end cut those posts off. At first it waited after it had closed its port. A model found that a gateway's rows were then kept out of their windows with no mark.
 
 **That broke P187.** A model that read the fix against the promises saw that everything else waited for the posts too. With a receiver that hung, subscribers stayed for 10 s, and a leader that was killed after a shorter grace had not handed over.
-A node with a post under way now sends its subscribers away, refuses new ones and hands over, and only then waits. Its port stays open for rows meanwhile.
+A node with a post under way now sends its subscribers away, refuses new ones and hands over, and only then waits. Its port stays open for rows meanwhile, but it says that it is not ready, so that a load balancer sends it no subscribers.
 
 **Cost.** A receiver that hangs holds up a stop for its time-out, so `cluster stop` then kills the node after its 5 s. A sink that is passed on shows as `failing` until its next post is answered.
 

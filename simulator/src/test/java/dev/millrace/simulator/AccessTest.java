@@ -8,6 +8,7 @@ import dev.millrace.cluster.access.Session;
 import dev.millrace.cluster.consensus.RaftConsensus;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.cluster.delivery.Subscription;
 import dev.millrace.cluster.sequencer.AuditEntry;
 import dev.millrace.cluster.status.DelayMeter;
 import dev.millrace.cluster.view.Caller;
@@ -35,11 +36,12 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Tokens, owners and the audit record on three nodes. A token's secret is its name. */
 class AccessTest {
     private static final String FIRST = "the first";
+    private static final String ALARM = "CREATE ALARM high ON s PER id RAISE WHEN id > 5";
     private static final long PAST_A_SNAPSHOT_MS = 45_000;
 
     private final Scene scene = new Scene(3, "SELECT id FROM s");
@@ -223,9 +225,10 @@ class AccessTest {
 
     /** In the second case it wakes to ticks from before the revocation. */
     @ParameterizedTest
-    @ValueSource(ints = {0, 300})
-    void aNodeThatStoodStillAndIsCutOffGivesARevokedTokenNothing(int linkedForMs) {
-        List<ResultLine> lines = subscribe(user("ana", Role.READ));
+    @CsvSource({"0, false", "300, false", "0, true"})
+    void aNodeThatStoodStillAndIsCutOffGivesARevokedTokenNothing(int linkedForMs, boolean fromRaised) {
+        scene.sql(0, ALARM);
+        List<ResultLine> lines = subscribe(user("ana", Role.READ), new Cursor("high", null, fromRaised));
         scene.world.runFor(500);
         scene.machine(2).pause();
         scene.world.runFor(linkedForMs);
@@ -235,6 +238,20 @@ class AccessTest {
         scene.world.runFor(2000);
         lines.clear();
         scene.machine(2).resume();
+        scene.world.runFor(2200);
+
+        assertThat(lines).singleElement().isInstanceOf(ResultLine.Failed.class);
+    }
+
+    @Test
+    void norWhatIsRaisedIfItsSubscriptionHadYetToBegin() {
+        scene.sql(0, ALARM);
+        List<ResultLine> lines = new ArrayList<>();
+        Subscription subscription = scene.await(user("ana", Role.READ)
+                .subscribe(List.of(new Cursor("high", null, true)), (more, sent) -> lines.addAll(more)));
+        scene.world.network().isolate(scene.machine(2).address());
+        scene.world.runFor(3000);
+        subscription.start();
         scene.world.runFor(2200);
 
         assertThat(lines).singleElement().isInstanceOf(ResultLine.Failed.class);
@@ -625,10 +642,14 @@ class AccessTest {
         return admit(2, name);
     }
 
-    /** The list gains the lines as they come. */
     private List<ResultLine> subscribe(Session session) {
+        return subscribe(session, new Cursor("q", 0L));
+    }
+
+    /** The list gains the lines as they come. */
+    private List<ResultLine> subscribe(Session session, Cursor cursor) {
         List<ResultLine> lines = new ArrayList<>();
-        scene.await(session.subscribe(List.of(new Cursor("q", 0L)), (more, sent) -> {
+        scene.await(session.subscribe(List.of(cursor), (more, sent) -> {
                     lines.addAll(more);
                     sent.run();
                 }))

@@ -95,17 +95,32 @@ public final class RaisedAlarms {
                         cursor.name(), cursor.after(), false, cursor.ended(), cursor.noticesAfter(), cursor.life()));
             }
         }
-        delivery.subscribe(placed, (more, sent) -> subscriber.deliver(openWith(opening, more), sent), reply);
+        delivery.subscribe(placed, new OpenedWith(opening, subscriber), reply);
     }
 
-    private static List<ResultLine> openWith(List<ResultLine> opening, List<ResultLine> lines) {
-        if (opening.isEmpty()) {
-            return lines;
+    /** Puts the opening before a user's first lines, unless they only end a subscription that was held for doubt. */
+    private record OpenedWith(List<ResultLine> opening, Subscriber subscriber) implements Subscriber {
+        @Override
+        public void deliver(List<ResultLine> lines, Runnable sent) {
+            if (opening.isEmpty() || (lines.get(0) instanceof ResultLine.Failed && isInDoubt())) {
+                subscriber.deliver(lines, sent);
+                return;
+            }
+            List<ResultLine> all = new ArrayList<>(opening);
+            all.addAll(lines);
+            opening.clear();
+            subscriber.deliver(all, sent);
         }
-        List<ResultLine> all = new ArrayList<>(opening);
-        all.addAll(lines);
-        opening.clear();
-        return all;
+
+        @Override
+        public boolean holdsLinesUp() {
+            return subscriber.holdsLinesUp();
+        }
+
+        @Override
+        public boolean isInDoubt() {
+            return subscriber.isInDoubt();
+        }
     }
 
     private void read(

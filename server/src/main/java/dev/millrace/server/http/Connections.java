@@ -49,7 +49,7 @@ final class Connections {
     /** Those that have had a subscription, which may have ended. */
     private final Set<Channel> subscribers = new HashSet<>();
 
-    private boolean refusesSubscribers;
+    private boolean isStopping;
 
     Connections(boolean needsTokens, int limit) {
         this.needsTokens = needsTokens;
@@ -84,7 +84,7 @@ final class Connections {
 
     /** Throws if the node is stopping. */
     synchronized void noteSubscriber(Channel channel) {
-        if (refusesSubscribers) {
+        if (isStopping) {
             throw new MillraceException(ErrorCode.UNAVAILABLE, "this node is stopping; resume on another node");
         }
         if (all.contains(channel)) {
@@ -92,9 +92,13 @@ final class Connections {
         }
     }
 
+    synchronized boolean isStopping() {
+        return isStopping;
+    }
+
     /** Gives those that came before. */
     synchronized List<Channel> refuseSubscribers() {
-        refusesSubscribers = true;
+        isStopping = true;
         return List.copyOf(subscribers);
     }
 

@@ -49,6 +49,9 @@ final class NodeEndpoints {
     }
 
     static Call ready(Request request) {
+        if (request.site().connections().isStopping()) {
+            throw new MillraceException(ErrorCode.UNAVAILABLE, "this node is stopping");
+        }
         return Call.withoutBody(
                 () -> request.site().gate().isReady().thenApplyAsync(NodeEndpoints::readiness, request.thread()));
     }

@@ -101,6 +101,7 @@ class StreamingTest extends HttpFixture {
         open.cancelled().await();
         assertError(connect().request(SUBSCRIBE, json("{'queries':[{'name':'q'}]}")), 503, "stopping");
         node.feeds.take().cancelled().await();
+        assertError(client.sendHead("GET /v1/ready"), 503, "stopping");
         client.request(INGEST, "k", CSV);
         node.ingests.take().ack().complete(ACK);
         assertThat(client.read().status()).isEqualTo(200);
