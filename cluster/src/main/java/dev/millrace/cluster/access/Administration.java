@@ -36,7 +36,8 @@ public final class Administration {
         loop = environment.loop();
         this.messenger = messenger;
         this.ticks = ticks;
-        upgrades = new Upgrades(messenger, ticks, environment.newBackgroundQueue());
+        upgrades = new Upgrades(environment.clock(), messenger, ticks, environment.newBackgroundQueue());
+        sequencer.checkLevelsWith(upgrades::ifAllSpeak);
         messenger.answer(AuditRequest.class, AuditLog.Page.class, (from, request, reply) -> {
             if (messenger.address().equals(sequencer.leader())) {
                 reply.accept(sequencer.audit().page(request.from()));

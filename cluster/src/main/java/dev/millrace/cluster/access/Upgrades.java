@@ -1,6 +1,7 @@
 package dev.millrace.cluster.access;
 
 import dev.millrace.cluster.runtime.Build;
+import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.ticks.Ticks;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Finds out which build each member runs. Use it on the loop. */
 public final class Upgrades {
     private static final long REPLY_WITHIN_MS = 2000;
+    private static final long FRESH_FOR_MS = 2 * REPLY_WITHIN_MS;
     private static final int MOST_SEARCHES = 8;
 
     record AskBuild() {}
@@ -56,32 +58,58 @@ public final class Upgrades {
         }
     }
 
+    private final Clock clock;
     private final Messenger messenger;
     private final Ticks ticks;
     private final WorkQueue searches;
 
-    Upgrades(Messenger messenger, Ticks ticks, WorkQueue searches) {
+    Upgrades(Clock clock, Messenger messenger, Ticks ticks, WorkQueue searches) {
+        this.clock = clock;
         this.searches = searches;
         this.messenger = messenger;
         this.ticks = ticks;
         messenger.answer(AskBuild.class, Build.class, (from, request, reply) -> reply.accept(Build.THIS));
     }
 
+    /** The search can take long, so it comes first. The builds are then fresh when the reply is acted on. */
     void status(CompletableFuture<Status> reply) {
-        ticks.answerAfterFreshTick(() -> askMembers(reply), reply::completeExceptionally);
+        ticks.answerAfterFreshTick(() -> search(reply), reply::completeExceptionally);
     }
 
-    private void addOutdated(List<NodeBuild> nodes, CompletableFuture<Status> reply) {
+    /** For the leader. The request may have been held for long, and a member may have gone back to the older release meanwhile. */
+    void ifAllSpeak(int level, Runnable then) {
+        if (level <= ticks.view().level()) {
+            then.run();
+            return;
+        }
+        askMembers(
+                nodes -> {
+                    if (nodes.stream()
+                            .allMatch(
+                                    node -> node.build() != null && node.build().level() >= level)) {
+                        then.run();
+                    }
+                },
+                () -> {});
+    }
+
+    private void search(CompletableFuture<Status> reply) {
         if (searches.size() >= MOST_SEARCHES) {
             reply.completeExceptionally(
                     new MillraceException(ErrorCode.UNAVAILABLE, "this node is busy with other such requests"));
             return;
         }
-        int level = ticks.view().level();
-        Outdated.find(ticks.view(), searches, outdated -> reply.complete(new Status(level, nodes, outdated)));
+        Outdated.find(
+                ticks.view(),
+                searches,
+                outdated -> askMembers(
+                        nodes -> reply.complete(new Status(ticks.view().level(), nodes, outdated)),
+                        () -> reply.completeExceptionally(new MillraceException(
+                                ErrorCode.UNAVAILABLE, "this node was held up while it asked the others; ask again"))));
     }
 
-    private void askMembers(CompletableFuture<Status> reply) {
+    private void askMembers(Consumer<List<NodeBuild>> then, Runnable onStale) {
+        long askedAtMs = clock.steadyMs();
         List<Member> members = ticks.view().members().stream()
                 .filter(member -> member.up() || member.isActive())
                 .toList();
@@ -90,7 +118,11 @@ public final class Upgrades {
             nodes.add(node);
             if (nodes.size() == members.size()) {
                 nodes.sort(Comparator.comparing(NodeBuild::address));
-                addOutdated(nodes, reply);
+                if (clock.steadyMs() - askedAtMs > FRESH_FOR_MS) {
+                    onStale.run();
+                } else {
+                    then.accept(nodes);
+                }
             }
         };
         for (Member member : members) {

@@ -28,6 +28,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -61,6 +62,7 @@ public final class Sequencer implements Root {
     private final Control control;
     private final AgreedClock agreedClock;
     private final Timekeeper timekeeper;
+    private BiConsumer<Integer, Runnable> ifAllSpeak = (level, then) -> then.run();
     private final Cadence cadence;
     private final StepWitness stepWitness;
     private final TableLoads tableLoads;
@@ -112,6 +114,11 @@ public final class Sequencer implements Root {
     /** Tells it what this node's tables will take once they have every change that is in the log. */
     public void weighTablesWith(LongSupplier loggedBytes) {
         tableBytes = loggedBytes;
+    }
+
+    /** Tells it how to go on with a step only if every member now speaks a level. */
+    public void checkLevelsWith(BiConsumer<Integer, Runnable> check) {
+        ifAllSpeak = check;
     }
 
     public void observe(Observer newObserver) {
@@ -196,7 +203,7 @@ public final class Sequencer implements Root {
     public void take(List<Envelope> envelopes, List<NodeReport> nodeReports, List<Vouch> vouches) {
         noteLeader();
         control.hear(envelopes, nodeReports, vouches);
-        envelopes.forEach(waiting::add);
+        envelopes.forEach(this::enqueue);
         if (!envelopes.isEmpty() && consensus != null && consensus.isLeader()) {
             agreedClock.nowMs(consensus.voters()).ifPresent(agreedMs -> {
                 cadence.onArrival(envelopes, agreedMs);
@@ -216,6 +223,14 @@ public final class Sequencer implements Root {
     @Override
     public @Nullable Tick unarchived(long index) {
         return state.unarchived(index);
+    }
+
+    private void enqueue(Envelope envelope) {
+        if (envelope.submission() instanceof Submission.FinalizeUpgrade upgrade) {
+            ifAllSpeak.accept(upgrade.level(), () -> waiting.add(envelope));
+        } else {
+            waiting.add(envelope);
+        }
     }
 
     /** A start's first request to join may be held up until that start has died, and must not undo its loss. */

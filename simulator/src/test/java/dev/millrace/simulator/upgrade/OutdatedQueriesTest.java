@@ -9,6 +9,7 @@ import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.world.DiskArchive;
 import dev.millrace.simulator.world.World;
+import dev.millrace.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -118,6 +119,23 @@ final class OutdatedQueriesTest {
                 .map(Outdated.Query::name)
                 .contains("moved")
                 .doesNotContain("plain");
+    }
+
+    @KnownBug(value = "H78", shows = "the queries that are named")
+    @Test
+    void soAreThoseWithAScaledIntervalOrAConstantThatWasCut() throws IOException {
+        World world = new World(2);
+        DiskArchive.read(Path.of("src/test/resources/kept/0.4.0/disks.zip"), world);
+        Site site = new Site(world, Story.STOP_SECOND + 2);
+        site.sql(Site.ADMIN, """
+                CREATE STREAM spans (ts TIMESTAMP, t2 TIMESTAMP, x DOUBLE);
+                CREATE QUERY scaled AS SELECT t2 - ts <= x * INTERVAL '1' SECOND AS r FROM spans;
+                CREATE QUERY cut AS SELECT ts - TIMESTAMP '2027-01-01 00:00:00.000400' >= INTERVAL '0' SECOND AS r FROM spans""");
+
+        assertThat(site.await(site.as(Site.ADMIN).finalizeUpgrade()).outdated())
+                .map(Outdated.Query::name)
+                .as("the queries that are named")
+                .contains("scaled", "cut");
     }
 
     @Test

@@ -94,7 +94,11 @@ final class Site {
 
     /** On each node in turn. */
     Session as(String token) {
-        return await(gates.get(calls++ % gates.size()).admit(token));
+        return as(token, calls++ % gates.size());
+    }
+
+    Session as(String token, int node) {
+        return await(gates.get(node).admit(token));
     }
 
     List<StatementResult> sql(String token, String statements) {
