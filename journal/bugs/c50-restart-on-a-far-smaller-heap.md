@@ -29,9 +29,9 @@ A large array still finds no stretch now and then, and is tried again.
 
 ## It came back in CI
 
-**How it showed.** `SmallerHeapTest.noNodeRunsOutOfHeapAsItRestoresItsForks` failed in CI, as one node exited with code 3. Restarts of copies of such folders, with nodes that saw 32 processors, gave 1 exit in 23.
+**How it showed.** `SmallerHeapTest.noNodeRunsOutOfHeapAsItRestoresItsForks` failed in CI, as one node exited with code 3. Restarts of copies of such folders, with nodes that saw 32 processors, gave 2 exits in 36.
 
-**Cause.** The exit was only the tip. In half of the restarts some node still had 74 to 78 of its 80 MB after a full collection, and chance decided which thread then failed. Heap dumps had about 12 MB for an idle node and up to 45 MB of windows, as the last resort allows.
+**Cause.** The exit was only the tip. In 16 of the restarts some node still had 74 to 78 of its 80 MB after a full collection, and chance decided which thread then failed. Heap dumps had about 12 MB for an idle node and up to 45 MB of windows, as the last resort allows.
 Outside the account were these:
 
 | What | Up to |
@@ -45,7 +45,7 @@ Outside the account were these:
 Unless that is free, with what other such work was promised and 8 MiB to spare, they fail as if they had found no room, and are tried again. So they fail before the other threads can.
 A peer's request is answered from the first bytes of a large file, and is dropped if there is no room.
 
-In 14 restarts on 80 or 72 MB there was then no exit, and a full collection always left 11 MB or more.
+There was then no exit in 38 restarts on 80 MB, each watched until every fork that fits had finished, nor in 6 on 72 MB. After a full collection no node on 80 MB had more than 73 MB, and the two that had exited had 78.
 
 **Tried.** With the measure alone and 6 MiB to spare there was no exit, but heaps reached 74 MB, and the reads for peers kept forks from finishing.
 A reserve behind a soft reference was not built, since a fork would use it up as readily as the thread that it was meant for.

@@ -34,7 +34,9 @@ class LauncherHeapTest {
     @CsvSource({"64, 12", "256, 51", "512, 102", "1024, 256", "4096, 256"})
     void aOneCoreNodeKeepsMostOfItsHeapForOldObjects(int heapMib, long youngMib, @TempDir Path dir) throws IOException {
         String directives = "one-core-compiler.json";
-        Files.copy(Path.of("../deploy", directives), Files.createDirectory(dir.resolve("deploy")).resolve(directives));
+        Files.copy(
+                Path.of("../deploy", directives),
+                Files.createDirectory(dir.resolve("deploy")).resolve(directives));
 
         String output = launch("-Xmx" + heapMib + "m -XX:-AlwaysPreTouch -XX:+PrintFlagsFinal", 1, dir);
 
