@@ -93,6 +93,7 @@ final class TopicPositions {
     void restate() {
         if (stated != null && System.nanoTime() - writtenAtNanos > RESTATE_NANOS) {
             write(Source.NO_ROWS, Map.of());
+            warnOfPauses(false); // A standby would wait for longer than until the next.
         }
     }
 

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.records.ResultValues;
-import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.text.RecordFormat;
+import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.syntax.RuleSet;
 import java.util.ArrayList;
@@ -73,13 +73,19 @@ class GeneratedRulesTest {
                 .isEqualTo(catalogOf(given("APPLY;\n" + files)))
                 .as("the replay of %s", export())
                 .isEqualTo(catalogOf(given(export())));
-        assertThat(outcomeOf(scene, "APPLY PRUNE;\n" + files)).as("once more %s", what).isEmpty();
-        assertThat(outcomeOf(scene, "APPLY PRUNE;\n" + export())).as("applying %s", export()).isEmpty();
+        assertThat(outcomeOf(scene, "APPLY PRUNE;\n" + files))
+                .as("once more %s", what)
+                .isEmpty();
+        assertThat(outcomeOf(scene, "APPLY PRUNE;\n" + export()))
+                .as("applying %s", export())
+                .isEmpty();
         return true;
     }
 
     private String export() {
-        return scene.rows(0, "SHOW CREATE ALL").stream().map(row -> row.get(0) + "\n").collect(Collectors.joining());
+        return scene.rows(0, "SHOW CREATE ALL").stream()
+                .map(row -> row.get(0) + "\n")
+                .collect(Collectors.joining());
     }
 
     /** But for replacements that have yet to take over. */
@@ -109,7 +115,9 @@ class GeneratedRulesTest {
                 return List.of(REFUSED + refusal.getMessage());
             }
             var report = results.get(0).listing();
-            return report == null ? List.of() : report.rows().stream().map(RuleSet::lineOf).toList();
+            return report == null
+                    ? List.of()
+                    : report.rows().stream().map(RuleSet::lineOf).toList();
         }));
     }
 
@@ -118,14 +126,17 @@ class GeneratedRulesTest {
     }
 
     private static List<List<Object>> queriesOf(Scene cluster) {
-        return cluster.rows(0, "SHOW QUERIES").stream().filter(row -> !row.get(0).toString().startsWith("#")).toList();
+        return cluster.rows(0, "SHOW QUERIES").stream()
+                .filter(row -> !row.get(0).toString().startsWith("#"))
+                .toList();
     }
 
     private static List<String> catalogOf(Scene cluster) {
         List<String> facts = new ArrayList<>();
         for (List<Object> row : queriesOf(cluster)) {
             // A subquery's name depends on when its stream got each column.
-            facts.add(row.subList(0, 6).toString().replaceAll("#subquery-\\w+", "#subquery") + " " + cluster.rows(0, "DESCRIBE " + row.get(0)));
+            facts.add(row.subList(0, 6).toString().replaceAll("#subquery-\\w+", "#subquery") + " "
+                    + cluster.rows(0, "DESCRIBE " + row.get(0)));
         }
         for (List<Object> row : cluster.rows(0, "SHOW STREAMS")) {
             facts.add(row.get(0) + " " + row.get(4) + " " + cluster.rows(0, "DESCRIBE " + row.get(0)));
@@ -151,7 +162,9 @@ class GeneratedRulesTest {
                 cluster.lines.clear();
                 cluster.subscribe(0, (String) row.get(0));
                 cluster.world.runFor(300);
-                results.put((String) row.get(0), cluster.windows().map(window -> valuesOf(window.rows())).toList());
+                results.put(
+                        (String) row.get(0),
+                        cluster.windows().map(window -> valuesOf(window.rows())).toList());
             }
         }
         return results;
@@ -168,7 +181,8 @@ class GeneratedRulesTest {
     }
 
     private static long send(Scene cluster, String stream, String records) {
-        return cluster.await(cluster.node(0).ingest(stream, RecordFormat.NDJSON, Bytes.of(records.getBytes(UTF_8)), null))
+        return cluster.await(
+                        cluster.node(0).ingest(stream, RecordFormat.NDJSON, Bytes.of(records.getBytes(UTF_8)), null))
                 .acceptedAt();
     }
 }
