@@ -17,6 +17,8 @@ It was not built as a list of starts in the consent, which the first idea was, b
 
 **What it cannot tell.** Files that vanish under running nodes have no date, so a consent covers them until some node starts again.
 
+**What is left.** A model testing the fix found by reading that `InputReader.isGivenUp` still heeds a consent that has ended. It stops a reader of a stopped input, with an error. `isAcceptedAfter` would mend that, but a reader of a stuck fork might then wait with nothing that asks for another consent. There was no time to test it.
+
 **Tests.** `DataLossTest.aConsentDoesNotCoverALossThatComesBeforeTheNextCheckpoint` and the two after it.
 
 **Cost.** A restart before the cluster has gone on takes another `accept-loss`. So does a restore from an archive that was made in those seconds, and a backfill or a paused sink that meets an old loss after a restart. The command takes 0.7 s longer while a member is silent. Level 7 is as before.
