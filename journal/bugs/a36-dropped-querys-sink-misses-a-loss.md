@@ -12,4 +12,4 @@ The sink of a stopped query had the same fault.
 
 **Cost.** A receiver can get a notice after `ends_at`. Nothing is told once the query is forgotten, or of a loss that is older than all 256 stretches that a sink can remember.
 
-**Tests.** `SourceLossesTest.andItsSink` and the two after it. It was not rerun on real processes.
+**Tests.** `SourceLossesTest.andItsSink` and the two after it. On a real node, with the loss reported over HTTP, the receiver got the notice after `ends_at`.

@@ -12,4 +12,5 @@ Joining all of a table's losses was rejected: sinks would post the stretches bet
 
 **Cost.** Such a subscription's first window comes later, since it pauses for as long as it works. A new stretch is still weighed for a running subscription in one turn.
 
-**Test.** `SourceLossesTest.aWideSubscriptionIsToldOfManyLossesOverManyTurnsAndBeforeAnyWindow` counts the pairs of a query and a loss in each turn. It was not timed again on real processes.
+**Test.** `SourceLossesTest.aWideSubscriptionIsToldOfManyLossesOverManyTurnsAndBeforeAnyWindow` counts the pairs of a query and a loss in each turn.
+On a real node with three busy cores, 20,000 queries and 50 losses, another subscriber heard nothing for at most 0.35 s, which is no longer than with no losses. The wide subscription began to move after 3 to 5 s, and with no losses after about 1 s. The old code was not timed beside it, and 250 losses were not tried.

@@ -16,4 +16,7 @@
 The marked test passed, and so did restores from the middle of a list. But on a real node with 40,000 rules, on four cores that it shared with a build, the lag still reached 11 s for a list that created them, and 16 s for one that edited them.
 With no sink in the list it reached 4.9 and 5.0 s. The old code was not measured beside it. The likely cause is the time to rebuild and write the state, which the simulator does not charge, so the marked test alone cannot show a fix. The change was not kept.
 
+**With no sink in the list.** One real node and its standby shared three busy cores, while an `apply` created or edited 40,000 rules. The lag reached 7.8 s in one of 12 runs, and stayed under 5 s in the others.
+The few stacks that were taken showed the standby waiting for the node, mostly while it copied the log, and never locking secrets. So that is probably another cause. The same list in the simulator gave no round over 1.2 s, so no test shows it.
+
 **Test.** `RestoredSinksTest.soItDoesIfThatDefinesASink` is marked for it.
