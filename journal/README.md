@@ -100,6 +100,8 @@ Each file records one design decision: the problem, what was tried and measured,
 - [promise-check-0.5.0](promise-check-0.5.0.md): A promise check of 0.5.0
 - [promise-check-0.5.0-again](promise-check-0.5.0-again.md): A second, with clocks, full disks, racks and TLS
 - [promise-check-0.5.0-third](promise-check-0.5.0-third.md): A third, with sinks and planned restarts
+- [promise-check-0.5.0-fourth](promise-check-0.5.0-fourth.md): A fourth, with handovers and reused names
+- [promise-check-0.5.0-fifth](promise-check-0.5.0-fifth.md): A fifth, with tokens, sinks and restores
 - [promise-checker](promise-checker.md): A second, black-box checker
 - [promises-again](promises-again.md): Checking every promise again
 - [prompt-in-overload](prompt-in-overload.md): Keeping accepted records prompt in an overload
