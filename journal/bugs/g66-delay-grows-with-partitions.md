@@ -1,6 +1,6 @@
 # G66: the delay of `kafka in` grows with a topic's partitions
 
-**Found by** a model testing the connectors (`b17-1-delay-grows-with-partitions.py`).
+**Found by** a model testing the connectors.
 
 **How it shows.** With 200 keyed messages a second on an overloaded machine, the median delay was 0.14 s with one partition, 1.1 s with three and 1.8 s with twelve. Release 0.4.0 grew likewise, with about half the delay. Every row came. A quiet machine has not been measured.
 
