@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.sql.syntax.RuleSet;
+import dev.millrace.testkit.KnownBug;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -405,6 +406,30 @@ class RulesAsCodeTest {
                 .extracting(StatementResult::notice)
                 .anyMatch(notice -> notice.contains("hook"));
         assertThat(names()).containsExactly("q");
+    }
+
+    @Test
+    @KnownBug(value = "R10", shows = "the same files, once the sink exists")
+    void filesWhoseSinkFollowsAQueryThatTheyPruneAreRefused() {
+        assertRefusedWithOrWithoutTheSink("", "followed");
+    }
+
+    @Test
+    @KnownBug(value = "R10", shows = "the same files, once the sink exists")
+    void soAreFilesWhoseSinkFollowsAQueryThatHasBecomeDistinctOn() {
+        assertRefusedWithOrWithoutTheSink(
+                "CREATE QUERY followed AS SELECT DISTINCT ON (id) id FROM s ORDER BY id, accepted_at DESC;",
+                "DISTINCT ON");
+    }
+
+    private void assertRefusedWithOrWithoutTheSink(String query, String reason) {
+        String sink =
+                "CREATE SINK hook FROM followed WITH (connector = 'http', url = 'http://hooks/', format = 'json');";
+        String request = "APPLY PRUNE;" + query + sink;
+        assertThat(refusal(request)).contains(reason);
+        apply("", "CREATE QUERY followed AS SELECT id FROM s;" + sink);
+
+        assertThat(refusal(request)).as("the same files, once the sink exists").isNotEqualTo("accepted");
     }
 
     private static String many(String prefix) {

@@ -381,6 +381,31 @@ class SinksTest {
     }
 
     @Test
+    @KnownBug(value = "N36", shows = "the end of the lost stretch")
+    void theLossOfAnExpiredQueryEndsBeforeTheNextOnesResults() {
+        String query = "CREATE QUERY q WITH (retention = '%s') AS SELECT m FROM s;";
+        Desk desk = new Desk(ALARM + query.formatted("20 seconds") + sink("feed", "q", URL, "json"));
+        desk.sql("ALTER SINK feed PAUSE");
+        sendSlowly(desk, 1, 0);
+        desk.sql("DROP QUERY q");
+        desk.world.runFor(40_000);
+        desk.sql(query.formatted("1 hour"));
+        desk.world.runFor(2_000);
+        long sentAt = desk.now();
+        sendSlowly(desk, 2, 0);
+        desk.sql("ALTER SINK feed RESUME");
+        desk.world.runFor(5_000);
+
+        assertThat(shown(desk)).isEqualTo("-2");
+        assertThat(elements(desk).findFirst().orElseThrow().get("short")).isInstanceOfSatisfying(Map.class, notice -> {
+            assertThat(notice.get("cause")).isEqualTo("lost");
+            assertThat(Long.parseLong("" + notice.get("to")))
+                    .as("the end of the lost stretch")
+                    .isLessThanOrEqualTo(sentAt);
+        });
+    }
+
+    @Test
     void aDroppedAlarmsLastChangesAreSentThoughItsNameHasGoneToAQuery() {
         Desk desk = new Desk(ALARM + PAGE + "ALTER SINK page PAUSE");
         sendSlowly(desk, 1, 0, 230);
