@@ -395,6 +395,28 @@ class AccessTest {
                         entry -> entry.token().equals("root") && !entry.action().endsWith("_unconfirmed"));
     }
 
+    @KnownBug(value = "C52", shows = "records taken from a revoked token")
+    @Test
+    void aNodeThatLagsTakesNoRecordsFromARevokedToken() {
+        scene.await(ingest(user("ana", Role.INGEST), 1, null));
+        Session admin = admit(0, FIRST);
+        StreamInfo stream = scene.await(admin.stream("s"));
+        String lagging = scene.machine(2).address();
+        scene.world.network().setSlowLinks((from, to) -> to.equals(lagging), 300);
+        scene.await(admin.revokeToken("ana"));
+
+        scene.await(gates.get(2)
+                .admitProducer("ana")
+                .thenCompose(session -> ingest(session, 2, null))
+                .handle((ack, refusal) -> true));
+        scene.world.runFor(3000);
+
+        assertRefused(gates.get(2).admitProducer("ana"), ErrorCode.UNAUTHENTICATED);
+        assertThat(scene.await(admin.read(stream, 0)).nextOffset() - 1)
+                .as("records taken from a revoked token")
+                .isZero();
+    }
+
     @Test
     void aWordThatReachedOnlyRaftIsAuditedToo() {
         Session root = user("root", Role.ADMIN);

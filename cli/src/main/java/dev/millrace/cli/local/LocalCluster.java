@@ -168,7 +168,8 @@ public final class LocalCluster {
         start();
         try {
             NodeProcesses processes = new NodeProcesses(dir.toRealPath());
-            processes.end(Stream.ofNullable(processes.running().get(id)).toList());
+            processes.endPatiently(
+                    Stream.ofNullable(processes.running().get(id)).toList());
         } catch (IOException e) {
             throw CommandFailure.ofFolder(dir, e);
         }

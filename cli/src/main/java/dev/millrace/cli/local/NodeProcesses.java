@@ -26,6 +26,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class NodeProcesses {
     private static final Duration GRACE = Duration.ofSeconds(5);
+
+    /** Longer than the 35 s that a stopping node may need to hand over and finish a sink's post. */
+    private static final Duration FULL_GRACE = Duration.ofSeconds(45);
+
     private static final Duration DEATH_PATIENCE = Duration.ofSeconds(60);
     private static final int LOG_TAIL_BYTES = 64 << 10;
 
@@ -69,8 +73,17 @@ final class NodeProcesses {
 
     /** Asks first, so that a profiler can write its report. A paused node cannot hear that, and is killed. */
     void end(Collection<ProcessHandle> nodes) {
+        end(nodes, GRACE);
+    }
+
+    /** For nodes whose cluster runs on, where another node would repeat a post that a kill had cut off. */
+    void endPatiently(Collection<ProcessHandle> nodes) {
+        end(nodes, FULL_GRACE);
+    }
+
+    private void end(Collection<ProcessHandle> nodes, Duration grace) {
         nodes.forEach(ProcessHandle::destroy);
-        List<ProcessHandle> left = awaitEnd(nodes, GRACE);
+        List<ProcessHandle> left = awaitEnd(nodes, grace);
         left.forEach(ProcessHandle::destroyForcibly);
         left = awaitEnd(left, DEATH_PATIENCE);
         if (!left.isEmpty()) {
