@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * with the same columns. The bounds are window ends.
  *
  * @param lives those that count, oldest first. The last may have been dropped
+ * @param nameBeginsAfter no query of this name, even one that has expired, gave a window at or before this
  * @param beginsAfter neither they nor the expired definitions that they replaced gave a window at or before this
  * @param keptAfter windows at or before this may have been purged, or be past their retention
  * @param through no later window had closed by {@code time}
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record KeptResults(
         List<QueryInfo> lives,
+        long nameBeginsAfter,
         long beginsAfter,
         long keptAfter,
         long through,
@@ -73,7 +75,8 @@ public record KeptResults(
     }
 
     private KeptResults from(long cursor) {
-        return new KeptResults(lives, beginsAfter, Math.max(keptAfter, cursor), through, time, leftOut, cursor, stop);
+        return new KeptResults(
+                lives, nameBeginsAfter, beginsAfter, Math.max(keptAfter, cursor), through, time, leftOut, cursor, stop);
     }
 
     private static KeptResults of(List<QueryInfo> lives, ClusterView view) {
@@ -95,6 +98,7 @@ public record KeptResults(
         long gone = Math.max(lives.get(0).givesEndsAfter(), goneThrough(lives, view));
         return new KeptResults(
                 lives.subList(first, lives.size()),
+                nameBeginsAfter(newest.name(), view.catalog()),
                 beginsAfter,
                 keptAfter,
                 newest.clock().endAt(lastClosing(newest, view.time()), view),
@@ -106,6 +110,15 @@ public record KeptResults(
                 stopped == null
                         ? null
                         : new ResultLine.Stopped(newest, stopped.stop().message()));
+    }
+
+    private static long nameBeginsAfter(Name name, Catalog catalog) {
+        return catalog.forgottenThrough(name) > 0
+                ? 0
+                : catalog.rememberedLives(name).stream()
+                        .mapToLong(life -> Math.max(0, life.givesEndsAfter()))
+                        .min()
+                        .orElse(0);
     }
 
     /** The last window end that may have been purged, or be past its retention. */

@@ -326,6 +326,7 @@ class ProtocolTest {
                                 List.of(arguments[0].equals(ALARM.name()) ? ALARM : QUERY),
                                 0,
                                 0,
+                                0,
                                 NOW,
                                 NOW,
                                 KeptResults.LeftOut.NONE,

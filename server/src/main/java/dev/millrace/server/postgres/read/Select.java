@@ -2,6 +2,7 @@ package dev.millrace.server.postgres.read;
 
 import dev.millrace.cluster.definitions.KeptResults;
 import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.cluster.delivery.Subscription;
 import dev.millrace.cluster.tables.TableVersion;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.Name;
@@ -183,6 +184,8 @@ public final class Select {
                     ? " had other columns"
                     : " were those of a dropped query of this name";
             context.notices().accept("the windows that ended by " + Values.time(after) + why + ", and are left out");
+        } else if (asked.after() != WindowRange.ALL.after()) {
+            refuseIfDeleted(asked.within(new WindowRange(results.nameBeginsAfter(), after)), results);
         }
         if (results.query().isDropped()) {
             context.notices()
@@ -190,6 +193,18 @@ public final class Select {
                             + Values.time(results.query().endsAt()) + ", and has no later results");
         }
         return asked.within(new WindowRange(after, results.through()));
+    }
+
+    /** No scan reads the windows of dropped queries that have expired. A cursor there is refused if they had a result after it. */
+    private void refuseIfDeleted(WindowRange expired, KeptResults results) {
+        if (expired.isEmpty()) {
+            return;
+        }
+        // A cursor of 0 would stand for the present query's start.
+        CompletableFuture<Subscription> tried = context.node()
+                .subscribe(WindowScan.cursorsAfter(Math.max(1, expired.after()), results), (lines, sent) -> sent.run());
+        var unused = tried.thenAccept(Subscription::cancel);
+        context.interruption().await(tried);
     }
 
     private static List<WindowRange> newestFirst(WindowRange range) {

@@ -235,16 +235,16 @@ final class WindowScan implements Source, Subscriber {
         if (subscription != null) {
             return subscription.join();
         }
-        subscription = context.node().subscribe(cursorsAfter(range.after()), this);
+        subscription = context.node().subscribe(cursorsAfter(range.after(), kept), this);
         if (notices.mayHaveLateRows()) {
-            gatherNotices(context.node().subscribe(cursorsAfter(range.after()), notices));
+            gatherNotices(context.node().subscribe(cursorsAfter(range.after(), kept), notices));
         }
         Subscription open = context.interruption().await(subscription);
         open.start();
         return open;
     }
 
-    private List<Cursor> cursorsAfter(long end) {
+    static List<Cursor> cursorsAfter(long end, KeptResults kept) {
         return List.of(new Cursor(kept.query().name().key(), end).withLife(Cursor.ANY_LIFE));
     }
 
