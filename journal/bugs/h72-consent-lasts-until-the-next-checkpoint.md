@@ -17,7 +17,7 @@ It was not built as a list of starts in the consent, which the first idea was, b
 
 **What it cannot tell.** Files that vanish under running nodes have no date, so a consent covers them until some node starts again.
 
-**What is left.** A model testing the fix found by reading that `InputReader.isGivenUp` still heeds a consent that has ended. It stops a reader of a stopped input, with an error. `isAcceptedAfter` would mend that, but a reader of a stuck fork might then wait with nothing that asks for another consent. There was no time to test it.
+**What is left.** A model testing the fix found by reading that `InputReader.isGivenUp` still heeds a consent that has ended. It stops a reader of a stopped input, with an error. `isAcceptedAfter` would mend that, but a reader of a stuck fork might then wait with nothing that asks for another consent. That fix was not tried. `LostInputTest.evenIfAnEarlierLossWasAcceptedSinceTheStop` shows the bug, and the test before it shows that the reader waits if there was no consent. A first attempt with a `UNION ALL` of small windows showed nothing, since that reader had read as far as the stop before the loss.
 
 **Tests.** `DataLossTest.aConsentDoesNotCoverALossThatComesBeforeTheNextCheckpoint` and the two after it.
 

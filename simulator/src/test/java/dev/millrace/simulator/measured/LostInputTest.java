@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.simulator.fleet.Host;
+import dev.millrace.testkit.KnownBug;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class LostInputTest {
@@ -58,5 +61,48 @@ class LostInputTest {
         assertThat(desk.status().stoppedQueries().toString())
                 .as("the stopped queries")
                 .contains("together");
+    }
+
+    @Test
+    void aReaderOfAStoppedQueryWaitsForItsLostResults() {
+        assertWaitsOnceResultsAreLost(withAStoppedInput());
+    }
+
+    @Test
+    @KnownBug(value = "H72", shows = "its last results were lost")
+    void evenIfAnEarlierLossWasAcceptedSinceTheStop() {
+        Desk desk = withAStoppedInput();
+        desk.await(desk.nextNode().acceptLoss());
+        assertWaitsOnceResultsAreLost(desk);
+    }
+
+    /** The join waits for its slow input, and the other's results are too large to be read ahead as far as the stop. */
+    private static Desk withAStoppedInput() {
+        Desk desk = new Desk(INPUT.formatted("slow", 120) + """
+                CREATE STREAM s (ts TIMESTAMP, tag VARCHAR, WATERMARK FOR ts AS accepted_at - INTERVAL '1' SECOND);
+                CREATE QUERY wide AS SELECT tag FROM TUMBLE(s, ts, INTERVAL '1' SECOND) GROUP BY window_end, tag;
+                CREATE QUERY together AS SELECT tag, n FROM wide JOIN of_slow USING (window_end)""");
+        for (int second = 0; second < 30; second++) {
+            desk.send(
+                    null,
+                    IntStream.range(0, 200)
+                            .mapToObj(
+                                    row -> "{\"ts\":%d,\"tag\":\"%s\"}\n".formatted(desk.now(), row + "x".repeat(1000)))
+                            .collect(Collectors.joining()));
+            desk.world.runFor(1000);
+        }
+        desk.stop("wide");
+        return desk;
+    }
+
+    private static void assertWaitsOnceResultsAreLost(Desk desk) {
+        desk.world.runFor(1000);
+        assertThat(desk.status().stoppedQueries()).as("before the loss").hasSize(1);
+        for (Host host : desk.fleet.hosts()) {
+            host.machine().kill();
+            host.machine().disk().deleteAll("results/");
+        }
+        desk.world.runFor(20_000);
+        assertThat(desk.status().stoppedQueries()).as("after the loss").hasSize(1);
     }
 }
