@@ -74,3 +74,17 @@ Those of three nodes that name no heap had 4 GiB. **No record was lost or double
 | Seeds 930001 to 930400 | 398 passed. In 930373, `progress` was 1 ms ahead of the clock. In 930306 a subscription stood inside a window for 500 ms |
 
 Seed 930306 passes alone, because a run depends on the garbage collector. Young generations of 3 MB and 2 GB gave different traces, and the same one once `Interner` kept its values.
+
+## Tests that changed with the last fixes of 0.5.0
+
+Models that did not write the changes read them, and did not run them.
+
+| Test | Verdict |
+|---|---|
+| `ResumingTest`, `CrowdTest`, `HttpReceiversTest`, `KafkaChangedTopicsTest` | As strict |
+| `MovedKeysTest` | Stricter than its loosened form. Every case checks the memory bound again |
+| `QueryLivesTest`, on an expired life between two kept ones | It had asserted A43's bug. It is now stricter about order and progress, but does not count the kept windows |
+| The console's look back | **Slightly looser.** Any hold of the stream excuses the one notice, even a hold that missed the `DROP` |
+| `KafkaInTest`, on a connector's restart | **Slightly looser.** It passes a connector that always needs over 20 s |
+| `BoundedStepsTest` and `LeaseTest`, on a crash loop | **Looser.** They take five crashes where they took three, which is the cost of H54's fix |
+| `PlacementControllerTest.untilAnOperatorAcceptsThat` | **Slightly looser.** It has 62 reviews first, where it had one |

@@ -13,3 +13,6 @@ The storm was run again in the same way for 5ff8f62c, and [the manual](../docs/p
 To trace it, 6bc219cd, which has the same code, ran five more times beside 0.4.0, with the same calm and a storm of 5 s. All ten runs passed. The calm's worst 5 s were 171, 155, 204, 187 and 199 ms, against 180, 206, 171, 162 and 195 on 0.4.0. No stage of the delay stood out, and the nodes used as much CPU in the calm. So the misses did not repeat, and their cause is still unknown.
 
 Commit fc9bb36c ran the storm alternately with 0.4.0, three times each. No result was wrong or missing, but each passed only once. The host took much of the VM's time in the first three runs, whose worst 5 s were 14,207 and 1,519 ms on 0.4.0, and 13,503 ms on fc9bb36c. The last run of fc9bb36c had a quiet host, and missed in the calm with 311 ms. These runs do not show what the fixes cost.
+
+Commit 0bca98d0 ran the storm in the same way, on a quiet host. All six runs passed the verdict, with no result wrong, missing or marked. In the storm its nodes used 4.78, 4.82 and 4.64 cores,
+against 4.49, 4.82 and 4.83 for 0.4.0. The worst 5 s were not kept. The storm with a killed leader was not run again.

@@ -381,7 +381,7 @@ class SinksTest {
     }
 
     @Test
-    @KnownBug(value = "N36", shows = "the end of the lost stretch")
+    @KnownBug(value = "N37", shows = "the end of the lost stretch")
     void theLossOfAnExpiredQueryEndsBeforeTheNextOnesResults() {
         String query = "CREATE QUERY q WITH (retention = '%s') AS SELECT m FROM s;";
         Desk desk = new Desk(ALARM + query.formatted("20 seconds") + sink("feed", "q", URL, "json"));

@@ -1,4 +1,4 @@
-# N36: a sink's `lost` notice covers results that it then sends
+# N37: a sink's `lost` notice covers results that it then sends
 
 It is open.
 
