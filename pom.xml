@@ -21,6 +21,13 @@
     <module>records</module>
     <module>sql</module>
     <module>engine</module>
+    <module>cluster/runtime</module>
+    <module>cluster/consensus</module>
+    <module>cluster/view</module>
+    <module>cluster/leader</module>
+    <module>cluster/log</module>
+    <module>cluster/delivery</module>
+    <module>cluster/dataflow</module>
     <module>cluster</module>
     <module>rivals</module>
     <module>server</module>
@@ -84,6 +91,41 @@
       <dependency>
         <groupId>dev.millrace</groupId>
         <artifactId>millrace-engine</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.millrace</groupId>
+        <artifactId>millrace-runtime</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.millrace</groupId>
+        <artifactId>millrace-consensus</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.millrace</groupId>
+        <artifactId>millrace-view</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.millrace</groupId>
+        <artifactId>millrace-leader</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.millrace</groupId>
+        <artifactId>millrace-log</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.millrace</groupId>
+        <artifactId>millrace-delivery</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.millrace</groupId>
+        <artifactId>millrace-dataflow</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

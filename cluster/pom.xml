@@ -7,16 +7,16 @@
     <version>0.5.0</version>
   </parent>
   <artifactId>millrace-cluster</artifactId>
-  <description>Log, sequencer, routing, coverage, shards and delivery</description>
+  <description>The services on top of the other cluster modules, and what wires a node</description>
 
   <dependencies>
     <dependency>
       <groupId>dev.millrace</groupId>
-      <artifactId>millrace-engine</artifactId>
+      <artifactId>millrace-leader</artifactId>
     </dependency>
     <dependency>
-      <groupId>io.microraft</groupId>
-      <artifactId>microraft</artifactId>
+      <groupId>dev.millrace</groupId>
+      <artifactId>millrace-dataflow</artifactId>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>

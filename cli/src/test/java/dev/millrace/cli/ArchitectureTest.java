@@ -131,7 +131,18 @@ class ArchitectureTest {
     @Test
     void sealedTypesThatMayBeStoredListTheirCases() throws IOException {
         Pattern head = Pattern.compile("sealed interface [^{]*");
-        for (String module : List.of("records", "sql", "engine", "cluster")) {
+        for (String module : List.of(
+                "records",
+                "sql",
+                "engine",
+                "cluster/runtime",
+                "cluster/consensus",
+                "cluster/view",
+                "cluster/leader",
+                "cluster/log",
+                "cluster/delivery",
+                "cluster/dataflow",
+                "cluster")) {
             try (Stream<Path> files = Files.walk(Path.of("..", module, "src/main/java"))) {
                 for (Path file : files.filter(Files::isRegularFile).toList()) {
                     String code = Files.readString(file).replaceAll("(?m)^\\s*/?\\*.*", "");

@@ -3,7 +3,7 @@ package dev.millrace.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.client.transport.Json;
-import dev.millrace.cluster.sequencer.HoldRule;
+import dev.millrace.cluster.sequencer.watermarks.HoldRule;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.records.Condition;
 import dev.millrace.records.EncodedRows;

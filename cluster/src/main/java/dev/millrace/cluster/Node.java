@@ -14,7 +14,7 @@ import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.delivery.Subscriber;
 import dev.millrace.cluster.delivery.Subscription;
 import dev.millrace.cluster.log.LogPage;
-import dev.millrace.cluster.log.TickHistory;
+import dev.millrace.cluster.log.history.TickHistory;
 import dev.millrace.cluster.overview.Overview;
 import dev.millrace.cluster.routing.Ingest;
 import dev.millrace.cluster.runtime.Environment;

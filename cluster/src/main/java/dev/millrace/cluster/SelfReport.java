@@ -1,7 +1,7 @@
 package dev.millrace.cluster;
 
 import dev.millrace.cluster.runtime.Environment;
-import dev.millrace.cluster.sequencer.SteadiedClock;
+import dev.millrace.cluster.sequencer.clock.SteadiedClock;
 import dev.millrace.cluster.ticks.Accounts;
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.ticks.StepCounts;

@@ -9,7 +9,7 @@ import dev.millrace.cluster.consensus.RaftConsensus;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.delivery.Subscription;
-import dev.millrace.cluster.sequencer.AuditEntry;
+import dev.millrace.cluster.sequencer.history.AuditEntry;
 import dev.millrace.cluster.status.DelayMeter;
 import dev.millrace.cluster.view.Caller;
 import dev.millrace.cluster.view.Member;

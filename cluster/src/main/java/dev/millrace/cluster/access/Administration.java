@@ -1,12 +1,12 @@
 package dev.millrace.cluster.access;
 
-import dev.millrace.cluster.log.TickHistory;
+import dev.millrace.cluster.log.history.TickHistory;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.Messenger;
-import dev.millrace.cluster.sequencer.AuditEntry;
-import dev.millrace.cluster.sequencer.AuditLog;
 import dev.millrace.cluster.sequencer.Sequencer;
+import dev.millrace.cluster.sequencer.history.AuditEntry;
+import dev.millrace.cluster.sequencer.history.AuditLog;
 import dev.millrace.cluster.ticks.TickLink;
 import dev.millrace.cluster.view.Caller;
 import dev.millrace.cluster.view.Outcome;

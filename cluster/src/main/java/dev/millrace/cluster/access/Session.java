@@ -1,8 +1,8 @@
 package dev.millrace.cluster.access;
 
 import dev.millrace.cluster.admission.Client;
-import dev.millrace.cluster.sequencer.AuditEntry;
-import dev.millrace.cluster.sequencer.AuditLog;
+import dev.millrace.cluster.sequencer.history.AuditEntry;
+import dev.millrace.cluster.sequencer.history.AuditLog;
 import dev.millrace.cluster.status.Vitals;
 import dev.millrace.cluster.view.Caller;
 import dev.millrace.cluster.view.StreamInfo;

@@ -2,8 +2,8 @@ package dev.millrace.cluster.archive;
 
 import dev.millrace.cluster.backup.BackupRequest;
 import dev.millrace.cluster.backup.Stock;
-import dev.millrace.cluster.log.BatchSource;
-import dev.millrace.cluster.log.LoggedBatch;
+import dev.millrace.cluster.log.batches.BatchSource;
+import dev.millrace.cluster.log.batches.LoggedBatch;
 import dev.millrace.cluster.sequencer.SinkSecrets;
 import dev.millrace.cluster.ticks.Head;
 import dev.millrace.cluster.view.Tick;

@@ -1,6 +1,6 @@
 package dev.millrace.cluster.archive;
 
-import dev.millrace.cluster.log.LoggedBatch;
+import dev.millrace.cluster.log.batches.LoggedBatch;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Codec;
 import java.util.List;

@@ -1,6 +1,6 @@
 package dev.millrace.cluster.archive;
 
-import dev.millrace.cluster.log.LoggedBatch;
+import dev.millrace.cluster.log.batches.LoggedBatch;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Tick;

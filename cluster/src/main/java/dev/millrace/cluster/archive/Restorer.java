@@ -3,7 +3,7 @@ package dev.millrace.cluster.archive;
 import dev.millrace.cluster.backup.RestoreRequest;
 import dev.millrace.cluster.backup.Unit;
 import dev.millrace.cluster.consensus.Reservation;
-import dev.millrace.cluster.log.LoggedBatch;
+import dev.millrace.cluster.log.batches.LoggedBatch;
 import dev.millrace.cluster.sequencer.ArchivedState;
 import dev.millrace.cluster.ticks.Head;
 import dev.millrace.cluster.view.ClusterView;

@@ -1,7 +1,7 @@
 package dev.millrace.cluster.backup;
 
 import dev.millrace.cluster.control.BackupProgress;
-import dev.millrace.cluster.log.BatchSource;
+import dev.millrace.cluster.log.batches.BatchSource;
 import dev.millrace.cluster.results.LostResults;
 import dev.millrace.cluster.storage.CommittedFile;
 import dev.millrace.cluster.ticks.Head;

@@ -1,7 +1,7 @@
 package dev.millrace.cluster.backup;
 
-import dev.millrace.cluster.log.BatchSource;
-import dev.millrace.cluster.log.BatchSource.Fetched;
+import dev.millrace.cluster.log.batches.BatchSource;
+import dev.millrace.cluster.log.batches.BatchSource.Fetched;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.view.TickBatch;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package dev.millrace.cluster.backup;
 
 import dev.millrace.cluster.consensus.Reservation;
-import dev.millrace.cluster.log.LoggedBatch;
+import dev.millrace.cluster.log.batches.LoggedBatch;
 import dev.millrace.cluster.view.Tick;
 import dev.millrace.records.wire.Bytes;
 import java.util.List;

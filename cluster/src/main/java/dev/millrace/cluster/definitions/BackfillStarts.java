@@ -1,6 +1,6 @@
 package dev.millrace.cluster.definitions;
 
-import dev.millrace.cluster.log.TickHistory;
+import dev.millrace.cluster.log.history.TickHistory;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Backfill;
 import dev.millrace.cluster.view.Change;

@@ -1,7 +1,7 @@
 package dev.millrace.cluster.definitions;
 
 import dev.millrace.cluster.runtime.MemoryAccount;
-import dev.millrace.cluster.sequencer.CatalogRoom;
+import dev.millrace.cluster.sequencer.statements.CatalogRoom;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Charges;
 import dev.millrace.cluster.view.ClusterView;

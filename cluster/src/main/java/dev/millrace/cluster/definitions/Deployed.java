@@ -1,6 +1,6 @@
 package dev.millrace.cluster.definitions;
 
-import dev.millrace.cluster.sequencer.Replacement;
+import dev.millrace.cluster.sequencer.statements.Replacement;
 import dev.millrace.cluster.view.Catalog;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.QueryInfo;

@@ -1,6 +1,6 @@
 package dev.millrace.cluster.definitions;
 
-import dev.millrace.cluster.log.TickHistory;
+import dev.millrace.cluster.log.history.TickHistory;
 import dev.millrace.cluster.runtime.Bugs;
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Environment;
@@ -9,8 +9,8 @@ import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.sequencer.DefinitionTexts;
-import dev.millrace.cluster.sequencer.Instalments;
-import dev.millrace.cluster.sequencer.Pieces;
+import dev.millrace.cluster.sequencer.statements.Instalments;
+import dev.millrace.cluster.sequencer.statements.Pieces;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.ApplyPlan;
 import dev.millrace.cluster.view.Caller;

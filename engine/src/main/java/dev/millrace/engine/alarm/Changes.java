@@ -37,7 +37,7 @@ public final class Changes {
     private boolean gap;
     private boolean missed;
 
-    Changes(KeyFormat keys, boolean givesReasons) {
+    public Changes(KeyFormat keys, boolean givesReasons) {
         this(keys, givesReasons, MOST_BYTES);
     }
 
@@ -56,7 +56,7 @@ public final class Changes {
         return count;
     }
 
-    long retainedBytes() {
+    public long retainedBytes() {
         return rows.view().array().length;
     }
 
@@ -127,7 +127,7 @@ public final class Changes {
     }
 
     /** What to gather the next result's changes in. */
-    Changes next() {
+    public Changes next() {
         return count == 0 && !missed ? this : new Changes(keys, givesReasons);
     }
 

@@ -12,7 +12,7 @@ import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /** Counts that change in order, at the ends of the other alarm's results. */
-final class CountAlarm extends RaisedCounts {
+public final class CountAlarm extends RaisedCounts {
     private static final int BYTES_BESIDE_A_TALLY = 150;
 
     private static final class Tally {
@@ -31,7 +31,7 @@ final class CountAlarm extends RaisedCounts {
     /** In the order of the next result's rows. */
     private final Set<Key> toJudge = new TreeSet<>();
 
-    CountAlarm(AlarmRule.OnCondition rule, Readings buffer, Judge judge, Doubts doubts) {
+    public CountAlarm(AlarmRule.OnCondition rule, Readings buffer, Judge judge, Doubts doubts) {
         super(rule, buffer.types().size() - rule.keyCount(), buffer, judge, doubts);
         if (rule.keyCount() == 0) {
             tallyOf(new Key(new byte[0]));

@@ -21,7 +21,7 @@ public record Doubts(
         boolean readsResults,
         RuleChange rules) {
     /** Whether a result is in doubt that rests on the input from this time on. */
-    boolean cover(long from, long end) {
+    public boolean cover(long from, long end) {
         return marks.overlap(from, end) || isPartialAt(from, end);
     }
 
@@ -30,12 +30,12 @@ public record Doubts(
     }
 
     /** Whether a key that has had no row since this time may only seem so, because a gap took its rows. */
-    boolean mayHideKey(long since, long end) {
+    public boolean mayHideKey(long since, long end) {
         return marks.overlap(Math.max(startsFrom, since), end) && followsEighth(end);
     }
 
     /** Whether to mark a session because it may have begun before the query. With no record before that, only a partial window can cut it short. */
-    boolean mayCutSession(long start, long couldStart) {
+    public boolean mayCutSession(long start, long couldStart) {
         return doubtedBefore.getAsLong() == 0 ? readsResults && start < startsFrom : couldStart < startsFrom;
     }
 
@@ -44,7 +44,7 @@ public record Doubts(
         return readsResults && marks.overlap(from, end) && followsEighth(end);
     }
 
-    boolean followsEighth(long end) {
+    public boolean followsEighth(long end) {
         return rules.appliesToClose(Edition.EIGHTH, end);
     }
 }

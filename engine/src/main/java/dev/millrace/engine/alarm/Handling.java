@@ -27,7 +27,7 @@ public final class Handling {
     private Notes notes = new Notes();
     private boolean clearsAny;
 
-    Handling(KeyFormat keys, int columnCount, Judge judge) {
+    public Handling(KeyFormat keys, int columnCount, Judge judge) {
         this.keys = keys;
         this.columnCount = columnCount;
         this.judge = judge;

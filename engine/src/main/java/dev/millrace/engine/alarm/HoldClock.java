@@ -10,7 +10,7 @@ import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** The time that an alarm's holds follow. */
-sealed interface HoldClock permits HoldClock.OfLog, HoldClock.OfData {
+public sealed interface HoldClock permits HoldClock.OfLog, HoldClock.OfData {
     /** Stands for a column, where a reading's time is when it was accepted. */
     int ACCEPTED_AT = -1;
 

@@ -23,14 +23,14 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Evaluates rules over readings, for all of a shard's alarms. Any call may throw {@link dev.millrace.engine.expression.BrokenOff}. */
-final class Judge {
+public final class Judge {
     /** What a call costs beside its expressions, and what a key costs that a table may shut out. */
     private static final long CALL_WORK = 50;
 
     private static final long MOST_WORK_FOR_A_GUESS = 1 << 18;
     private static final long MOST_WORK_FOR_A_SEARCH = 1 << 24;
 
-    final Effort effort;
+    public final Effort effort;
 
     /** The rows that {@link #find} found, in order. */
     final int[] found = new int[ColumnBatch.MAX_ROWS];
@@ -46,14 +46,14 @@ final class Judge {
     private Joins joins;
     private long faults;
 
-    Judge(Effort effort) {
+    public Judge(Effort effort) {
         this.effort = effort;
         evaluator = new StrictEvaluator(effort);
         joins = new Joins(effort);
     }
 
     /** Follows work that was broken off. */
-    void tidy() {
+    public void tidy() {
         evaluator.reset();
         values = new ByteWriter();
         joins = new Joins(effort);
@@ -176,7 +176,7 @@ final class Judge {
         return Bytes.of(values.toArray());
     }
 
-    long takeFaults() {
+    public long takeFaults() {
         long taken = faults + evaluator.takeFaults();
         faults = 0;
         return taken;

@@ -7,16 +7,16 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The values of an alarm's key, as {@link GroupKeys} encodes them. Keys sort as a window's rows do. */
-final class Key implements Comparable<Key> {
-    final byte[] bytes;
+public final class Key implements Comparable<Key> {
+    public final byte[] bytes;
     private final int hash;
 
-    Key(byte[] bytes) {
+    public Key(byte[] bytes) {
         this.bytes = bytes;
         hash = hashOf(Bytes.of(bytes));
     }
 
-    static int hashOf(Bytes key) {
+    public static int hashOf(Bytes key) {
         return (int) HashCommon.murmurHash3(
                 key.length() <= Long.BYTES ? Long.reverseBytes(GroupKeys.prefixOf(key)) : key.checksum());
     }

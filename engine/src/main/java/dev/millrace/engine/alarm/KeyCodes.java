@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * A long for each key, so that millions of keys need no object each. A key of up to eight bytes, such as any id below
  * 2<sup>56</sup>, is its own code. Longer ones are numbered, behind a byte that starts no key.
  */
-final class KeyCodes {
+public final class KeyCodes {
     private static final long NUMBERED = 0xFFL << 56;
 
     /** Its two objects, and its slots in both maps. */
@@ -68,7 +68,7 @@ final class KeyCodes {
     /** Only written, so that the compiler keeps the reads that warm the cache. */
     long warmed;
 
-    long retainedBytes() {
+    public long retainedBytes() {
         return longKeyBytes + (long) BYTES_BESIDE_A_LONG_KEY * longKeys.size();
     }
 
@@ -83,7 +83,7 @@ final class KeyCodes {
     }
 
     /** A long key keeps its code until it is {@linkplain #release released}. */
-    long codeOf(Bytes key) {
+    public long codeOf(Bytes key) {
         if (key.length() <= Long.BYTES) {
             return GroupKeys.prefixOf(key);
         }
@@ -98,7 +98,7 @@ final class KeyCodes {
     }
 
     /** As {@link #codeOf}, but a long key that has no code gets one that no key has. */
-    long find(Bytes key) {
+    public long find(Bytes key) {
         return key.length() <= Long.BYTES ? GroupKeys.prefixOf(key) : codesOfLongKeys.getOrDefault(key, -1);
     }
 
@@ -118,7 +118,7 @@ final class KeyCodes {
     }
 
     /** The same, as {@link #codeOf} takes it. */
-    Bytes bytesOf(long code) {
+    public Bytes bytesOf(long code) {
         return Bytes.of(keyOf(code));
     }
 
@@ -135,12 +135,12 @@ final class KeyCodes {
     }
 
     /** Writes a key as briefly as its bytes allow, for {@link #read}. */
-    void write(long code, ByteWriter out) {
+    public void write(long code, ByteWriter out) {
         int length = isNumbered(code) ? keyOf(code).length : Long.BYTES - Long.numberOfTrailingZeros(code) / Byte.SIZE;
         out.putUnsigned(length).putRaw(keyOf(code), 0, length);
     }
 
-    long read(ByteReader in) {
+    public long read(ByteReader in) {
         return codeOf(in.getBytes());
     }
 

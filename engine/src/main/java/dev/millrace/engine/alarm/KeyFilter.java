@@ -28,7 +28,7 @@ public final class KeyFilter {
     private final Judge judge;
     private final Map<String, Table> tables = new HashMap<>();
 
-    KeyFilter(QueryPlan.Alarm plan, KeyFormat keys, Judge judge) {
+    public KeyFilter(QueryPlan.Alarm plan, KeyFormat keys, Judge judge) {
         condition = KeyCondition.of(plan);
         joined = plan.joinedKeys().stream()
                 .map(key -> new JoinedRows(key, keys, judge))

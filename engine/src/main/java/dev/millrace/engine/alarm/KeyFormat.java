@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /** Takes keys of some types from rows to bytes, and from bytes to a result's values. */
-final class KeyFormat {
+public final class KeyFormat {
     private final List<ColumnType> types;
     private final ColumnBatch decoded;
     private final int[] firstColumns;
@@ -25,11 +25,11 @@ final class KeyFormat {
     }
 
     /** The key in a row's first columns. It lasts until the next call. */
-    Bytes encode(ColumnBatch batch, int row) {
+    public Bytes encode(ColumnBatch batch, int row) {
         return encode(batch, firstColumns, row);
     }
 
-    Bytes encode(ColumnBatch batch, int[] columns, int row) {
+    public Bytes encode(ColumnBatch batch, int[] columns, int row) {
         encoded.truncate(0);
         for (int column : columns) {
             ColumnVector values = batch.column(column);
@@ -45,7 +45,7 @@ final class KeyFormat {
         return encoded.view();
     }
 
-    List<ColumnType> types() {
+    public List<ColumnType> types() {
         return types;
     }
 

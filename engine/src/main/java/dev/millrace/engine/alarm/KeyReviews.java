@@ -10,12 +10,12 @@ import java.util.function.Supplier;
  * When an alarm on records looks for keys that a table has shut out: in the result that ends when a change comes into force. The
  * keys that stuck under the old rules are found in the first result after those.
  */
-final class KeyReviews {
+public final class KeyReviews {
     private final KeyFilter filter;
     private final RuleChange rules;
     private long through;
 
-    KeyReviews(KeyFilter filter, RuleChange rules, long startsAt) {
+    public KeyReviews(KeyFilter filter, RuleChange rules, long startsAt) {
         this.filter = filter;
         this.rules = rules;
         through = startsAt;

@@ -22,7 +22,7 @@ import java.util.TreeSet;
  * Conditions on how many keys an alarm on records in measured time has raised. That alarm's changes come as their records arrive, and are judged
  * at once, each at its own {@code at}. What was given is final, so if later changes show that it should have been otherwise, that is told.
  */
-final class MeasuredCountAlarm extends RaisedCounts {
+public final class MeasuredCountAlarm extends RaisedCounts {
     /** How far behind the watermark a course is kept, since a hold that was shortened or backdated ends behind it. A stamp may also be this far ahead of the data and be believed. */
     private static final long SPARE_MS = 60_000;
 
@@ -85,7 +85,7 @@ final class MeasuredCountAlarm extends RaisedCounts {
     /** The latest change of any key that it no longer knows. */
     private long forgottenThrough = Long.MIN_VALUE;
 
-    MeasuredCountAlarm(AlarmRule.OnCondition rule, Readings buffer, Judge judge, Doubts doubts) {
+    public MeasuredCountAlarm(AlarmRule.OnCondition rule, Readings buffer, Judge judge, Doubts doubts) {
         super(rule, Objects.requireNonNull(rule.measured()).column() - rule.keyCount(), buffer, judge, doubts);
         AlarmRule.Measured measured = Objects.requireNonNull(rule.measured());
         watermark = measured.watermark();

@@ -15,8 +15,8 @@ public final class Readings {
     static final int CAPACITY = 1024;
     private static final long VALUE_WORK = 20;
 
-    final ColumnBatch batch;
-    final KeyFormat keys;
+    public final ColumnBatch batch;
+    public final KeyFormat keys;
 
     /** For any alarm to use while it takes the block. */
     final long[] scratch = new long[CAPACITY];
@@ -29,7 +29,7 @@ public final class Readings {
 
     private long end;
 
-    Readings(List<ColumnType> types, int keyCount, Effort effort) {
+    public Readings(List<ColumnType> types, int keyCount, Effort effort) {
         this.effort = effort;
         this.types = types;
         batch = new ColumnBatch(types, CAPACITY);
@@ -79,7 +79,7 @@ public final class Readings {
         return count() == CAPACITY;
     }
 
-    long end() {
+    public long end() {
         return end;
     }
 
@@ -88,7 +88,7 @@ public final class Readings {
     }
 
     /** Adds a value to a row that an alarm is making, within the limits of the alarm's work. */
-    void write(int column, int row, ByteWriter out) {
+    public void write(int column, int row, ByteWriter out) {
         int before = out.size();
         ResultValues.write(batch.column(column), row, out);
         effort.spend(VALUE_WORK + out.size() - before);
@@ -109,7 +109,7 @@ public final class Readings {
         return 1L << Key.hashOf(keys.encode(rows, row));
     }
 
-    Key key(int row) {
+    public Key key(int row) {
         return new Key(keys.encode(batch, row).toArray());
     }
 

@@ -14,7 +14,7 @@ import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Conditions on records. A reading stands until the key's next one, so a hold can end by its timer alone. */
-final class RecordAlarm extends ConditionAlarm {
+public final class RecordAlarm extends ConditionAlarm {
     private final HoldClock clock;
     private final RuleChange rules;
     private final LongPredicate holdsRowsUpAt;
@@ -25,7 +25,7 @@ final class RecordAlarm extends ConditionAlarm {
     /** A rule whose hold has just been shortened finds holds that are overdue. */
     private long resumedAt = Long.MIN_VALUE;
 
-    RecordAlarm(
+    public RecordAlarm(
             AlarmRule.OnCondition rule,
             Changes changes,
             Judge judge,

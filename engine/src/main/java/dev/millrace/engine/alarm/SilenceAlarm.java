@@ -69,7 +69,7 @@ public final class SilenceAlarm implements Alarm {
     /** A rule that has just been shortened finds timers that are overdue. */
     private long resumedAt = Long.MIN_VALUE;
 
-    SilenceAlarm(
+    public SilenceAlarm(
             AlarmRule.OnSilence rule,
             KeyFormat keys,
             Changes changes,

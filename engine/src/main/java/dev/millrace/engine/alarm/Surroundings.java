@@ -19,7 +19,7 @@ public record Surroundings(
     }
 
     /** All that marks a result of this query. */
-    Stretches marksOf(RegisteredQuery query) {
+    public Stretches marksOf(RegisteredQuery query) {
         Stretches own = gapsOf(query.id());
         Stretches delayed = delaysOf(query);
         return (start, end) ->

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Under the old rules it is shown only the windows that have rows and no gap, and any other breaks a hold.
  */
-final class WindowAlarm extends ConditionAlarm {
+public final class WindowAlarm extends ConditionAlarm {
     private static final long DAY_MS = 86_400_000;
     private static final long AWAKE_KEY_WORK = 50;
     private static final long EMPTY_WINDOW_WORK = 150;
@@ -83,7 +83,7 @@ final class WindowAlarm extends ConditionAlarm {
     /** The keys of the block in hand that the filter shuts out, once that has been asked. */
     private @Nullable Set<Key> shutOut;
 
-    WindowAlarm(
+    public WindowAlarm(
             QueryPlan.Alarm plan,
             RegisteredQuery query,
             Readings buffer,

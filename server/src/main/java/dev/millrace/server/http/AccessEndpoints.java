@@ -1,6 +1,6 @@
 package dev.millrace.server.http;
 
-import dev.millrace.cluster.sequencer.AuditEntry;
+import dev.millrace.cluster.sequencer.history.AuditEntry;
 import dev.millrace.cluster.view.Role;
 import dev.millrace.cluster.view.Token;
 import dev.millrace.server.security.Secrets;

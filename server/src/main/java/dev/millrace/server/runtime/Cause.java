@@ -28,7 +28,7 @@ public enum Cause {
             Map.entry(CLUSTER + "log.Intake", REQUESTS),
             Map.entry(CLUSTER + "log.Parsers", REQUESTS),
             Map.entry(CLUSTER + "log.", BATCHES),
-            Map.entry(CLUSTER + "log.Tick", TICKS),
+            Map.entry(CLUSTER + "log.history.", TICKS),
             Map.entry(CLUSTER + "consensus.", TICKS),
             Map.entry(CLUSTER + "control.", TICKS),
             Map.entry(CLUSTER + "sequencer.", TICKS),

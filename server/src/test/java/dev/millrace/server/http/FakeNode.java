@@ -15,7 +15,7 @@ import dev.millrace.cluster.delivery.Subscriber;
 import dev.millrace.cluster.delivery.Subscription;
 import dev.millrace.cluster.log.LogPage;
 import dev.millrace.cluster.overview.Overview;
-import dev.millrace.cluster.sequencer.AuditEntry;
+import dev.millrace.cluster.sequencer.history.AuditEntry;
 import dev.millrace.cluster.status.ClusterStatus;
 import dev.millrace.cluster.status.Vitals;
 import dev.millrace.cluster.tables.TableVersion;

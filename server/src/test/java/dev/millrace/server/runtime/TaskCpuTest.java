@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.millrace.cluster.fold.FoldStage;
 import dev.millrace.cluster.log.Log;
-import dev.millrace.cluster.log.TickHistory;
+import dev.millrace.cluster.log.history.TickHistory;
 import dev.millrace.cluster.shards.ShardHost;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;

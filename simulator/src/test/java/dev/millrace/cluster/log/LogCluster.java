@@ -2,6 +2,7 @@ package dev.millrace.cluster.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.cluster.log.batches.BatchSegments;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.ticks.Ticks;

@@ -2,6 +2,7 @@ package dev.millrace.cluster.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.cluster.log.batches.Placement;
 import dev.millrace.records.Ack;
 import dev.millrace.simulator.world.Machine;
 import java.util.concurrent.CompletableFuture;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.millrace.cluster.Node;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
-import dev.millrace.cluster.sequencer.HoldRule;
+import dev.millrace.cluster.sequencer.watermarks.HoldRule;
 import dev.millrace.cluster.status.Vitals;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Spells;

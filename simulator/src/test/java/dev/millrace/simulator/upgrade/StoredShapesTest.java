@@ -40,20 +40,20 @@ final class StoredShapesTest {
             cluster.consensus.Reservation
             cluster.consensus.Snapshot
             cluster.delivery.ResultLine$StreamNotice
-            cluster.log.BatchSegments$SavedMark
-            cluster.log.LoggedBatch
-            cluster.log.TickPage
-            cluster.log.Label
-            cluster.log.LabelledLog$Index
-            cluster.log.LabelledLog$Summaries
+            cluster.log.batches.BatchSegments$SavedMark
+            cluster.log.batches.LoggedBatch
+            cluster.log.history.TickPage
+            cluster.log.segments.Label
+            cluster.log.segments.LabelledLog$Index
+            cluster.log.segments.LabelledLog$Summaries
             cluster.results.Chunk$Directory
             cluster.results.LastWindows
             cluster.results.Manifest
             cluster.results.SegmentFile$Blocks
-            cluster.sequencer.Proposal
+            cluster.sequencer.commands.Proposal
             cluster.sequencer.SequencerState$Saved
-            cluster.sequencer.FiledPages$Entries
-            cluster.sequencer.Instalments$Statements
+            cluster.sequencer.history.FiledPages$Entries
+            cluster.sequencer.statements.Instalments$Statements
             cluster.shards.Checkpoint
             cluster.status.OwedEntries$Saved
             cluster.tables.Position

@@ -4,7 +4,7 @@ import dev.millrace.cluster.access.Session;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.log.LogPage;
-import dev.millrace.cluster.sequencer.AuditEntry;
+import dev.millrace.cluster.sequencer.history.AuditEntry;
 import dev.millrace.cluster.tables.TableVersion;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Token;

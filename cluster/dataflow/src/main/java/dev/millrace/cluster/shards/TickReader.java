@@ -1,0 +1,350 @@
+package dev.millrace.cluster.shards;
+
+import dev.millrace.cluster.coverage.BatchRef;
+import dev.millrace.cluster.log.history.TickHistory;
+import dev.millrace.cluster.ticks.Ticks;
+import dev.millrace.cluster.view.Backfill;
+import dev.millrace.cluster.view.Change;
+import dev.millrace.cluster.view.Fork;
+import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.cluster.view.ShardId;
+import dev.millrace.cluster.view.ShardMap;
+import dev.millrace.cluster.view.StreamInfo;
+import dev.millrace.cluster.view.Tick;
+import dev.millrace.cluster.view.TickBatch;
+import dev.millrace.engine.Lane;
+import dev.millrace.engine.RegisteredQuery;
+import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.Gap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the ticks for one {@link ShardRun}. Their batches go to its inbox, and their changes to its windows. */
+final class TickReader {
+    private static final int MOST_TICKS_AHEAD = 400;
+
+    private final ShardId shard;
+    private final Ticks ticks;
+    private final TickHistory history;
+    private final Inbox inbox;
+    private final Windows windows;
+    private final Departures departures;
+    private final ExpectedTables tables;
+    private final ShardMap map;
+    private final @Nullable Fork fork;
+    /** Only in a backfill. */
+    private final @Nullable PastTicks past;
+
+    private final Set<Edition> editions;
+    private final Runnable onHistoryRead;
+    /** The times of the ticks that have been read and are later than {@code advancedTo}. */
+    private final Deque<Long> openTickTimes = new ArrayDeque<>();
+
+    /** Where dropped queries' twins have their last windows. Those may be inside an epoch, and come only once it is over. */
+    private final NavigableSet<Long> twinEnds = new TreeSet<>();
+
+    private long nextTickIndex;
+    private long readThrough;
+    /** Earlier than that while a stall is in doubt. See {@link Change.Unsealed}. */
+    private long sealedThrough;
+
+    /** Whether it has had windows, or timers, that a stall would mark. If not, it does not wait for the verdict. */
+    private boolean awaitsSeal;
+
+    private boolean readingHistory;
+    private boolean awaitsTable;
+    private long advancedTo;
+    private boolean stopped;
+
+    /** It first tells the windows all that the ticks before the checkpoint would have. */
+    TickReader(
+            ShardId shard,
+            Checkpoint start,
+            ShardContext context,
+            Inbox inbox,
+            Windows windows,
+            Departures departures,
+            Runnable onHistoryRead) {
+        this.shard = shard;
+        this.inbox = inbox;
+        this.windows = windows;
+        this.departures = departures;
+        this.onHistoryRead = onHistoryRead;
+        ticks = context.ticks();
+        history = context.history();
+        tables = new ExpectedTables(shard, ticks.view(), context.tables());
+        map = ticks.view().shardMap();
+        fork = map.fork(shard);
+        awaitsSeal = shard.lane().hasWindows();
+        nextTickIndex = start.nextTickIndex();
+        readThrough = sealedThrough = advancedTo = start.time();
+        Map<Edition, Long> editionStarts = ticks.view().editionsOf(shard);
+        editionStarts.forEach(windows::changeRulesAt);
+        editions = editionStarts.keySet();
+        Backfill backfill = ticks.view().backfills().of(shard);
+        past = backfill == null ? null : new PastTicks(shard, backfill, start.time(), ticks.view(), windows);
+        for (StreamInfo stream : ticks.view().catalog().streams()) {
+            ticks.view().spells(stream.id()).holds().all().stream()
+                    .filter(hold -> hold.until() >= start.time())
+                    .forEach(hold -> windows.hold(stream.id(), hold));
+            ticks.view().spells(stream.id()).markedTimers().forEach(spell -> windows.markTimers(stream.id(), spell));
+        }
+        for (QueryInfo query : map.queriesByStartOf(shard)) {
+            if (query.registration().startsAt() <= start.time() && start.time() < namedUntil(query)) {
+                add(query, ticks.view().catalog().replacedRules().asOf(query.registration(), start.time()));
+                tables.add(
+                        query.registration(),
+                        Math.max(start.nextTickIndex() - 1, past == null ? 0 : past.createdByTick()));
+            }
+        }
+        ticks.view().catalog().stops().stream()
+                .filter(stop -> isOurs(stop.queryId(), stop.shard()) && stop.time() <= start.time())
+                .forEach(windows::stop);
+    }
+
+    long nextTickIndex() {
+        return nextTickIndex;
+    }
+
+    /** Where a replay from the last close would begin. */
+    long firstOpenTickIndex() {
+        return nextTickIndex - openTickTimes.size();
+    }
+
+    long readThrough() {
+        return readThrough;
+    }
+
+    long sealedThrough() {
+        return sealedThrough;
+    }
+
+    boolean awaitsSeal() {
+        return awaitsSeal;
+    }
+
+    boolean awaitsTable() {
+        return awaitsTable;
+    }
+
+    long nextTwinEnd() {
+        while (!twinEnds.isEmpty() && twinEnds.first() <= advancedTo) {
+            twinEnds.pollFirst();
+        }
+        return twinEnds.isEmpty() ? Long.MAX_VALUE : twinEnds.first();
+    }
+
+    void closeThrough(long time) {
+        advancedTo = time;
+        while (!openTickTimes.isEmpty() && openTickTimes.element() <= time) {
+            openTickTimes.remove();
+        }
+    }
+
+    void stop() {
+        stopped = true;
+    }
+
+    /** For when nothing in them can matter any more. A thousand dropped forks would else each decode them all. */
+    void skipAll() {
+        nextTickIndex = ticks.view().tickIndex() + 1;
+        readThrough = sealedThrough = ticks.view().time();
+        openTickTimes.clear();
+    }
+
+    void readOn() {
+        while (nextTickIndex <= ticks.view().tickIndex() && openTickTimes.size() < MOST_TICKS_AHEAD) {
+            Tick tick = ticks.recent(nextTickIndex);
+            if (tick == null) {
+                readHistory();
+                return;
+            }
+            if (!hasTablesFor(tick)) {
+                return;
+            }
+            read(tick);
+        }
+    }
+
+    private void readHistory() {
+        if (readingHistory) {
+            return;
+        }
+        readingHistory = true;
+        history.read(nextTickIndex, old -> {
+            readingHistory = false;
+            for (Tick tick : old) {
+                if (!stopped
+                        && tick.index() == nextTickIndex
+                        && (openTickTimes.size() < MOST_TICKS_AHEAD || inbox.mayReadAhead())
+                        && tick.index() <= ticks.view().tickIndex()
+                        && hasTablesFor(tick)) {
+                    read(tick);
+                }
+            }
+            if (!old.isEmpty() && !awaitsTable) {
+                onHistoryRead.run();
+            }
+        });
+    }
+
+    private boolean hasTablesFor(Tick tick) {
+        startBackfilled(tick.time());
+        for (Change change : tick.changes()) {
+            if (change instanceof Change.QueryCreated created && startsHere(created.query(), tick)) {
+                tables.add(created.query().registration(), tick.index());
+            }
+        }
+        awaitsTable = !tables.areReady(advancedTo, tick.index());
+        return !awaitsTable;
+    }
+
+    private boolean startsHere(QueryInfo query, Tick creation) {
+        return map.hasHad(shard, query) && query.registration().startsAt() == creation.time();
+    }
+
+    private void startBackfilled(long through) {
+        if (past != null) {
+            long createdByTick = past.createdByTick();
+            past.startThrough(through, query -> {
+                add(query, query.registration());
+                departures.check(query.id());
+                tables.add(query.registration(), createdByTick);
+            });
+        }
+    }
+
+    private void read(Tick tick) {
+        if (past != null) {
+            past.markEarlierStalls(tick, tick.time() <= readThrough);
+            if (tick.time() <= readThrough) {
+                nextTickIndex++;
+                return;
+            }
+        }
+        for (int position = 0; position < tick.batches().size(); position++) {
+            TickBatch logged = tick.batches().get(position);
+            TickBatch batch = past == null ? logged : past.asLogged(logged, tick);
+            if (map.needs(shard, batch)) {
+                inbox.expect(new BatchRef(tick.index(), position, tick.acceptedAt(), batch));
+            }
+        }
+        List<Long> ended = new ArrayList<>(0);
+        long sealed = tick.time();
+        for (Change change : tick.changes()) {
+            if (change instanceof Change.QueryCreated created && startsHere(created.query(), tick)) {
+                add(created.query(), created.query().registration());
+                departures.check(created.query().id());
+            } else if (change instanceof Change.ShardSplit split
+                    && split.child().parent().equals(shard)) {
+                for (long queryId : split.child().queryIds()) {
+                    windows.end(queryId, tick.time());
+                    ended.add(queryId);
+                }
+            } else if (change instanceof Change.QueryDropped dropped && isOurs(dropped.queryId(), dropped.shard())) {
+                windows.end(dropped.queryId(), dropped.endsAt());
+                QueryInfo query = ticks.view().catalog().query(dropped.queryId());
+                if (query != null && query.hasTwin()) {
+                    twinEnds.add(dropped.endsAt());
+                }
+                ended.add(dropped.queryId());
+            } else if (change instanceof Change.NewRules changed && editions.contains(changed.edition())) {
+                windows.changeRulesAt(changed.edition(), changed.time());
+            } else if (change instanceof Change.QueryStopped stop && isOurs(stop.queryId(), stop.shard())) {
+                windows.stop(stop);
+                ended.add(stop.queryId());
+            } else if (change instanceof Change.RuleReplaced rule && isOurs(rule.queryId())) {
+                windows.changeRule(rule);
+                awaitsSeal = awaitsSeal || timesArrivals(rule);
+            } else if (change instanceof Change.QueryHandedOver handover && isOurs(handover.understudyId())) {
+                windows.takeOver(handover.understudyId(), handover.time());
+            } else if (change instanceof Change.HandoverBackdated backdated && isOurs(backdated.queryId())) {
+                windows.handOver(backdated, tick.time());
+            } else if (change instanceof Change.AlarmHandled handled && isOurs(handled.queryId())) {
+                windows.handle(handled);
+            } else if (change instanceof Change.TimeSkipped skipped) {
+                windows.gap(skipped.gap());
+            } else if (change instanceof Change.TimeBent bent) {
+                windows.markWindows(bent.span());
+            } else if (change instanceof Change.RowsDelayed delayed
+                    && (shard.lane().hasWindows() || tick.time() >= ticks.view().rulesChangedAt(Edition.FIFTH))) {
+                windows.markDelay(delayed);
+            } else if (change instanceof Change.Unsealed unsealed) {
+                sealed = unsealed.sealedThrough();
+            } else if (change instanceof Change.TailLost lost) {
+                Gap missing = new Gap(lost.since(), tick.time());
+                inbox.expectNothingFor(past == null ? missing : past.fromFirstStart(missing));
+            } else if (change instanceof Change.WatermarkHeld held) {
+                windows.hold(held.streamId(), held.hold());
+            } else if (change instanceof Change.WindowsMarked marked) {
+                windows.markOpenWindows(marked);
+            } else if (change instanceof Change.WatermarkMoved moved && followsMoves(moved.streamId())) {
+                windows.moveWatermark(moved);
+            } else if (change instanceof Change.TimersMarked marked) {
+                windows.markTimers(marked.streamId(), marked.spell());
+            } else if (change instanceof Change.WindowsLost lost) {
+                windows.markOpenWindowsLost(lost);
+            }
+        }
+        tables.supply(advancedTo, tick.index(), windows::useTable);
+        ended.forEach(tables::remove);
+        nextTickIndex++;
+        readThrough = tick.time();
+        sealedThrough = Math.max(sealedThrough, awaitsSeal ? sealed : tick.time());
+        openTickTimes.add(tick.time());
+    }
+
+    private boolean timesArrivals(Change.RuleReplaced rule) {
+        QueryInfo alarm = Objects.requireNonNull(ticks.view().catalog().query(rule.queryId()));
+        return alarm.registration().withPlan(rule.encodedPlan()).timesArrivals();
+    }
+
+    private boolean followsMoves(int streamId) {
+        return ticks.view().catalog().stream(streamId).schema().isDerived()
+                ? shard.lane() == Lane.SHORT_PANES
+                : shard.lane() == Lane.LONG_PANES || !shard.lane().hasWindows();
+    }
+
+    private void add(QueryInfo query, RegisteredQuery registration) {
+        List<Gap> missed = new ArrayList<>(ticks.view().losses().missedBy(query, ticks.view()));
+        missed.addAll(ticks.view().missedRows().spansOf(query));
+        windows.add(registration, missed);
+        long doubtedBefore =
+                ticks.view().derived().doubtedBefore(query, ticks.view().catalog());
+        if (doubtedBefore >= 0 && query.measured() != null) {
+            windows.doubtStart(query.id(), doubtedBefore);
+        }
+        ticks.view().catalog().tookOverAt(query).ifPresent(time -> windows.takeOver(query.id(), time));
+        if (registration.keepsLatestRows()) {
+            Optional.ofNullable(ticks.view().catalog().stream(registration.streamId())
+                            .schema()
+                            .watermark())
+                    .ifPresent(watermark -> windows.useWatermark(query.id(), watermark));
+        }
+        awaitsSeal = awaitsSeal || registration.timesArrivals();
+    }
+
+    private boolean isOurs(long queryId) {
+        QueryInfo query = ticks.view().catalog().query(queryId);
+        return query != null && isOurs(queryId, query.shard());
+    }
+
+    private boolean isOurs(long queryId, ShardId foundingShard) {
+        return fork == null ? foundingShard.equals(shard) : fork.has(queryId);
+    }
+
+    /** A folder that has yet to hear of a departure goes on naming the query in its partials. */
+    private long namedUntil(QueryInfo query) {
+        Fork next = map.departure(shard, query.id());
+        return Math.min(ticks.view().catalog().worksUntil(query), next == null ? Long.MAX_VALUE : next.splitAt());
+    }
+}

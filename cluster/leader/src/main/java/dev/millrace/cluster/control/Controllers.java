@@ -1,0 +1,177 @@
+package dev.millrace.cluster.control;
+
+import dev.millrace.cluster.consensus.Consensus;
+import dev.millrace.cluster.placement.PlacementController;
+import dev.millrace.cluster.runtime.Clock;
+import dev.millrace.cluster.runtime.Messenger;
+import dev.millrace.cluster.sequencer.Control;
+import dev.millrace.cluster.sequencer.commands.Decision;
+import dev.millrace.cluster.ticks.Envelope;
+import dev.millrace.cluster.ticks.NodeReport;
+import dev.millrace.cluster.ticks.Vouch;
+import dev.millrace.cluster.view.Change;
+import dev.millrace.cluster.view.ClockDoubt;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.ShardId;
+import dev.millrace.cluster.view.Submission;
+import dev.millrace.engine.time.Edition;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Keeps the nodes' reports, and has each of the leader's controllers review them a few times a second. */
+public final class Controllers implements Control {
+    private static final long REVIEW_GAP_MS = 200;
+
+    /** Any large fleet has some meters whose own clocks are fast. */
+    private static final int LATE_FOR_EACH_ON_TIME = 9;
+
+    /** So that a leader's successor knows as much of it as of any other node that has died. */
+    record LeadersReport(NodeReport report) {}
+
+    private final Clock clock;
+    private final Messenger messenger;
+    private final ClusterView view;
+    private final Reports reports;
+    private final SilenceWatch silenceWatch;
+    private final Doubts doubts;
+    private final HoldMemory holdMemory;
+    private final Housekeeping housekeeping;
+    private final TickPace pace;
+    private final NodeHealth health;
+
+    private final PlacementController placement;
+    private final ReducerChoice reducers;
+    private final VoterChoice voters;
+    private final Farewells farewells;
+    private final Backups backups;
+    private final StatementGate statements;
+    private long reviewAtMs;
+    private long lastReviewTime;
+
+    /** The view is the sequencer's own. */
+    public Controllers(Clock clock, Messenger messenger, ClusterView view, long shardBudget, boolean dealsEverything) {
+        this.clock = clock;
+        this.messenger = messenger;
+        this.view = view;
+        reports = new Reports(clock);
+        doubts = new Doubts(clock, view, messenger::isRefusedBy);
+        silenceWatch = new SilenceWatch(view, reports, messenger::isRefusedBy, messenger::silenceMs, doubts::isClear);
+        holdMemory = new HoldMemory(view, reports);
+        backups = new Backups(clock);
+        housekeeping = new Housekeeping(view, reports, new CutHolds(clock, messenger, backups));
+        pace = new TickPace(view, reports);
+        health = new NodeHealth(view, reports);
+
+        placement = new PlacementController(view, reports, health::isLastinglySlow, shardBudget);
+        reducers = new ReducerChoice(view, reports, dealsEverything);
+        voters = new VoterChoice(view, reports);
+        farewells = new Farewells(view, messenger);
+        statements = new StatementGate(view, reports, clock);
+        reviewAtMs = clock.steadyMs();
+        messenger.on(LeadersReport.class, (from, own) -> reports.add(own.report()));
+    }
+
+    /** Of use on the leader only. */
+    public Reports reports() {
+        return reports;
+    }
+
+    public Backups backups() {
+        return backups;
+    }
+
+    /** Whether no shard or vote is about to move. */
+    public boolean isSettled() {
+        return placement.isSettled() && voters.isSettled();
+    }
+
+    /** See {@link PlacementController#problems}. */
+    public List<String> placementProblems() {
+        return placement.problems();
+    }
+
+    /** See {@link PlacementController#stuckForks}. */
+    public List<ShardId> stuckForks() {
+        return placement.stuckForks();
+    }
+
+    @Override
+    public void onLeaderChanged() {
+        lastReviewTime = 0;
+        reports.startListening();
+        silenceWatch.onLeaderChanged();
+        doubts.onLeaderChanged();
+        health.forget();
+        reducers.onLeaderChanged();
+    }
+
+    @Override
+    public void hear(List<Envelope> envelopes, List<NodeReport> nodeReports, List<Vouch> vouches) {
+        vouches.forEach(doubts::onVouch);
+        envelopes.forEach(pace::onSubmission);
+        for (NodeReport report : nodeReports) {
+            reports.add(report);
+            silenceWatch.onReport(report);
+            if (report.address().equals(messenger.address())) {
+                List<String> others = new ArrayList<>(view.voters());
+                others.remove(report.address());
+                messenger.sendAll(others, new LeadersReport(report));
+            }
+        }
+    }
+
+    @Override
+    public void decide(Consensus raft, long previousTime, long time, List<Decision> decisions) {
+        silenceWatch.review(previousTime, time, decisions::add);
+        doubts.review(previousTime, time, decisions::add);
+        // A review must see what the previous one decided.
+        if (clock.steadyMs() < reviewAtMs || view.time() < lastReviewTime) {
+            return;
+        }
+        reviewAtMs = clock.steadyMs() + REVIEW_GAP_MS;
+        lastReviewTime = time;
+        Consumer<Change> make = change -> decisions.add(new Decision.Make(change));
+        housekeeping.review(raft.voters(), decisions::add);
+        reviewJumps(decisions);
+        if (view.follows(Edition.EIGHTH)) {
+            holdMemory.review(decisions::add);
+        }
+        pace.review(make);
+
+        health.review(make);
+        reducers.review(time, make);
+        placement.review(
+                new PlacementOrders(decisions), decisions.stream().noneMatch(Decision.ShardsSaved.class::isInstance));
+        List<Decision> made = List.copyOf(decisions);
+        decisions.clear();
+        farewells.sift(made, decisions::add);
+        raft.steerVoters(voters.wantedVoters(raft.voters()));
+    }
+
+    /** A fair share of rows on time shows that the others are merely stragglers. It is dated by the view, since this very proposal may jump. */
+    private void reviewJumps(List<Decision> decisions) {
+        ClockDoubt doubt = new ClockDoubt(view);
+        for (NodeReport.Tally tally : reports.tallies(view)) {
+            int streamId = tally.streamId();
+            if (doubt.isAbout(streamId)) {
+                decisions.add(
+                        tally.late() > LATE_FOR_EACH_ON_TIME * tally.onTime()
+                                ? new Decision.ClocksSeemFast(streamId)
+                                : new Decision.Make(new Change.RowOnTime(streamId, view.time())));
+            } else if (tally.late() > LATE_FOR_EACH_ON_TIME * Math.max(1, tally.onTime())) {
+                decisions.add(new Decision.Make(new Change.RowOnTime(streamId, doubt.lastJumpedFrom())));
+            }
+        }
+    }
+
+    @Override
+    public Submission.Definitions admit(Submission.Definitions request) {
+        return statements.admit(request);
+    }
+
+    @Override
+    public List<String> betterLeaders() {
+        return health.betterLeadersThan(messenger.address());
+    }
+}

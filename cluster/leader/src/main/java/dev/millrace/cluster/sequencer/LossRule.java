@@ -1,0 +1,120 @@
+package dev.millrace.cluster.sequencer;
+
+import dev.millrace.cluster.sequencer.commands.Decision;
+import dev.millrace.cluster.sequencer.commands.Proposal;
+import dev.millrace.cluster.sequencer.history.AuditLog;
+import dev.millrace.cluster.sequencer.statements.Registry;
+import dev.millrace.cluster.view.Change;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.cluster.view.ShardId;
+import dev.millrace.cluster.view.Submission;
+import dev.millrace.engine.QueryStop;
+import dev.millrace.engine.time.Edition;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Records an accepted loss, and names what the log goes on without, so that every replica goes on without the same. */
+final class LossRule {
+    private final ClusterView view;
+    private final Origins origins;
+    private final Registry registry;
+    private final AuditLog audit;
+    private final Consumer<Change> make;
+
+    /** The time of the last tick that a leader is known to have seen commit, or 0. */
+    private long committedTime;
+
+    LossRule(ClusterView view, Origins origins, Registry registry, AuditLog audit, Consumer<Change> make) {
+        this.view = view;
+        this.origins = origins;
+        this.registry = registry;
+        this.audit = audit;
+        this.make = make;
+    }
+
+    void accept() {
+        make.accept(new Change.LossAccepted(view.tickIndex()));
+        if (view.follows(Edition.THIRD)) {
+            make.accept(new Change.LossAcceptedAt(view.time()));
+        }
+    }
+
+    long committedTime() {
+        return committedTime;
+    }
+
+    void noteCommitted(long time) {
+        committedTime = time;
+    }
+
+    /** Comes before the tick admits anyone. The lost ticks may have admitted starts, whose batches are on disks under their ids. */
+    void nameLostEnd(Proposal proposal) {
+        boolean isFifth = followsOrBegins(Edition.FIFTH, proposal);
+        for (Decision decision : proposal.decisions()) {
+            if (decision instanceof Decision.Make made
+                    && made.change() instanceof Change.TailLost lost
+                    && (isFifth || view.follows(Edition.THIRD))) {
+                if (isFifth) {
+                    origins.skipIncarnationsAt(view.time());
+                } else {
+                    origins.skipIncarnations();
+                }
+                make.accept(new Change.LossNamed(null, lost.since(), view.time(), view.tickIndex(), new long[0]));
+                if (view.follows(Edition.SEVENTH) && committedTime > 0 && committedTime < lost.since()) {
+                    make.accept(new Change.LossToldFrom(view.time(), committedTime));
+                }
+                if (followsOrBegins(Edition.SIXTH, proposal)) {
+                    audit.addLostEnd(lost.since(), view.time());
+                }
+            }
+        }
+    }
+
+    /** A backup may be older than any of the editions, which then begin later in this tick. */
+    private boolean followsOrBegins(Edition edition, Proposal proposal) {
+        return view.follows(edition) || proposal.decisions().contains(new Decision.BeginEdition(edition));
+    }
+
+    /** Passes over any request that is not about a loss. */
+    void carryOut(Submission submission) {
+        if (submission instanceof Submission.GiveUp giveUp) {
+            name(giveUp);
+        } else if (submission instanceof Submission.RestartShard restart) {
+            restart(restart);
+        }
+    }
+
+    private void name(Submission.GiveUp request) {
+        ShardId shard = request.shard();
+        if (request.after() >= view.cutOf(shard)
+                && !view.losses().hasConsentEnded()
+                && request.floor() == view.shardMap().floorOf(shard)
+                && view.losses().soundThrough(shard, request.knownAt()) == Long.MAX_VALUE) {
+            make.accept(
+                    new Change.LossNamed(shard, request.after(), view.time(), view.tickIndex(), request.batchKeys()));
+        }
+    }
+
+    private void restart(Submission.RestartShard request) {
+        ShardId shard = request.shard();
+        Change.ShardRestarted earlier = view.losses().restartOf(shard);
+        if (request.cutTime() != view.cutOf(shard)
+                || !view.losses().isAcceptedSince(view.cut())
+                || (earlier != null && earlier.time() >= view.cutOf(shard))
+                || !view.shards().contains(shard)) {
+            return;
+        }
+        make.accept(new Change.ShardRestarted(shard, view.time(), view.tickIndex()));
+        for (QueryInfo query : List.copyOf(view.shardMap().queriesOf(shard))) {
+            if (view.shardMap().foldsUntil(shard, query) > view.time()) {
+                registry.stop(
+                        new QueryStop(
+                                query.id(),
+                                view.time() + 1,
+                                "every copy of its open windows was lost, and the loss was accepted"),
+                        make);
+            }
+        }
+    }
+}

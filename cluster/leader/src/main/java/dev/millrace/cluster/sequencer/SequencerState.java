@@ -1,0 +1,675 @@
+package dev.millrace.cluster.sequencer;
+
+import dev.millrace.cluster.placement.FloorRule;
+import dev.millrace.cluster.placement.Lookalikes;
+import dev.millrace.cluster.placement.SplitRule;
+import dev.millrace.cluster.sequencer.batches.BatchJudge;
+import dev.millrace.cluster.sequencer.batches.Conditions;
+import dev.millrace.cluster.sequencer.batches.DerivedRule;
+import dev.millrace.cluster.sequencer.batches.LongReplies;
+import dev.millrace.cluster.sequencer.batches.ProducerTable;
+import dev.millrace.cluster.sequencer.batches.RecentPoints;
+import dev.millrace.cluster.sequencer.batches.SeriesRule;
+import dev.millrace.cluster.sequencer.clock.SteadiedClock;
+import dev.millrace.cluster.sequencer.commands.Decision;
+import dev.millrace.cluster.sequencer.commands.Proposal;
+import dev.millrace.cluster.sequencer.history.AuditEntry;
+import dev.millrace.cluster.sequencer.history.AuditLog;
+import dev.millrace.cluster.sequencer.history.FiledPages;
+import dev.millrace.cluster.sequencer.history.TickKeeper;
+import dev.millrace.cluster.sequencer.statements.Cascade;
+import dev.millrace.cluster.sequencer.statements.CatalogRoom;
+import dev.millrace.cluster.sequencer.statements.DropList;
+import dev.millrace.cluster.sequencer.statements.Gathering;
+import dev.millrace.cluster.sequencer.statements.Instalments;
+import dev.millrace.cluster.sequencer.statements.Mentions;
+import dev.millrace.cluster.sequencer.statements.MixedList;
+import dev.millrace.cluster.sequencer.statements.Registry;
+import dev.millrace.cluster.sequencer.statements.Vetting;
+import dev.millrace.cluster.sequencer.watermarks.HoldRule;
+import dev.millrace.cluster.sequencer.watermarks.Recovery;
+import dev.millrace.cluster.sequencer.watermarks.Sharing;
+import dev.millrace.cluster.sequencer.watermarks.StatedSources;
+import dev.millrace.cluster.sequencer.watermarks.Watermarks;
+import dev.millrace.cluster.ticks.Envelope;
+import dev.millrace.cluster.view.Caller;
+import dev.millrace.cluster.view.Cases;
+import dev.millrace.cluster.view.Chain;
+import dev.millrace.cluster.view.Change;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Definition;
+import dev.millrace.cluster.view.OnBehalf;
+import dev.millrace.cluster.view.Outcome;
+import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.cluster.view.ShardId;
+import dev.millrace.cluster.view.Submission;
+import dev.millrace.cluster.view.Tick;
+import dev.millrace.cluster.view.TickBatch;
+import dev.millrace.engine.QueryStop;
+import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.Gap;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.Limits;
+import dev.millrace.records.ProducerNumber;
+import dev.millrace.records.wire.Appended;
+import dev.millrace.records.wire.Bytes;
+import dev.millrace.records.wire.Codec;
+import dev.millrace.sql.Inquiry;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The voters' replicated state. It turns each proposal into a tick, and is a pure function of the proposals. */
+public final class SequencerState {
+    record Saved(
+            ClusterView.Snapshot view,
+            Origins.Saved origins,
+            List<ProducerTable.Saved> producers,
+            Conditions.Saved conditions,
+            Registry.Saved registry,
+            TickKeeper.Saved ticks,
+            List<AuditEntry> audit,
+            @Appended List<RecentPoints.SavedBlock> points,
+            @Appended List<Instalments.Saved> instalments,
+            @Appended List<Watermarks.Learnt> learnt,
+            @Appended List<LongReplies.Saved> replies,
+            @Appended boolean hasLostEnd,
+            @Appended List<Sharing> sharing,
+            @Appended List<StatedSources.Saved> sources,
+            @Appended Recovery.@Nullable Saved recovery,
+            @Appended SeriesRule.@Nullable Saved series,
+            @Appended List<FiledPages.Place> filedAudit,
+            @Appended long committedTime,
+            @Appended Gathering.@Nullable Saved gathering,
+            @Appended long settledAt) {
+        static final Codec<Saved> CODEC = Codec.of(Saved.class);
+    }
+
+    private final ClusterView view = new ClusterView();
+    private final Origins origins = new Origins();
+    private final ProducerTable producers = new ProducerTable();
+    private final RecentPoints points = new RecentPoints();
+    private final Conditions conditions = new Conditions(points);
+    private final TickKeeper keeper = new TickKeeper();
+    private final Registry registry = new Registry(view, keeper);
+    private final Instalments instalments = new Instalments();
+    private final Gathering gathering = new Gathering();
+    private final AuditLog audit = new AuditLog();
+    private final DerivedRule derived = new DerivedRule(view, registry, this::make);
+    private final BatchJudge judge = new BatchJudge(view, registry, producers, conditions, derived);
+    private final HoldRule holdRule = new HoldRule(view, registry.watermarks(), this::make);
+    private final LossRule lossRule = new LossRule(view, origins, registry, audit, this::make);
+    private final Membership membership = new Membership(view, origins, this::make);
+    private final Cases<Decision> decisions = Cases.of(Decision.class, this::declare);
+
+    /** The changes of the tick that is being made. */
+    private List<Change> changes = new ArrayList<>();
+
+    /** By which that tick's definitions are judged. */
+    private long roomBytes;
+
+    private boolean hasLostEnd;
+    /** No part of the state: only a leader has one. */
+    private @Nullable Vetting vetting;
+
+    public ClusterView view() {
+        return view;
+    }
+
+    AuditLog audit() {
+        return audit;
+    }
+
+    String textOf(Inquiry.Subject subject) {
+        return registry.textOf(subject);
+    }
+
+    /** What only voters keep of definitions and their replies. */
+    long ownBytes() {
+        return registry.textBytes() + producers.longReplies().bytes();
+    }
+
+    List<String> awaitedSources() {
+        return registry.watermarks().problems();
+    }
+
+    long pointBytes() {
+        return conditions.pointBytes();
+    }
+
+    long producerBytes() {
+        return producers.bytes();
+    }
+
+    /** Whether a long request is being checked or applied. */
+    boolean hasLongRequest() {
+        return instalments.areUnderWay() || gathering.whole() != null;
+    }
+
+    /** Whether it must wait for a long request. */
+    boolean holdsUp(Submission submission) {
+        return instalments.holdUp(submission, view) || gathering.holdsUp(submission, view.time());
+    }
+
+    /** For the leader, once a tick. Checks more of the long request that awaits it, and gives the verdict once there is one. */
+    Optional<Decision> vet(LongSupplier catalogBytes) {
+        Gathering.Whole whole = gathering.whole();
+        if (whole != null && vetting == null) {
+            vetting = new Vetting(view, registry, whole, catalogBytes);
+        }
+        return Optional.ofNullable(vetting).map(Vetting::goOn);
+    }
+
+    /** Whether ticks may have been lost since the last. Whoever proposes the next must say so. */
+    boolean hasLostEnd() {
+        return hasLostEnd;
+    }
+
+    void onEndLost() {
+        hasLostEnd = true;
+    }
+
+    boolean isNew(Envelope envelope) {
+        return origins.isNew(envelope);
+    }
+
+    @Nullable
+    Tick unarchived(long index) {
+        return keeper.unarchived(index);
+    }
+
+    /** What a voter would have that started from a snapshot taken now. It must make the same ticks as this one. */
+    public SequencerState restoredCopy() {
+        SequencerState copy = new SequencerState();
+        copy.restore(Saved.CODEC.decode(Saved.CODEC.encode(snapshot())));
+        return copy;
+    }
+
+    /** Applies one command of the Raft log. */
+    public Tick apply(Bytes command) {
+        return apply(Proposal.CODEC.decode(command));
+    }
+
+    Tick apply(Proposal proposal) {
+        long time = Math.max(proposal.time(), view.time() + 1);
+        changes = new ArrayList<>();
+        hasLostEnd = false;
+        roomBytes = proposal.decisions().stream()
+                .mapToLong(each -> each instanceof Decision.Room room ? room.catalogBytes() : CatalogRoom.UNLIMITED)
+                .reduce(CatalogRoom.UNLIMITED, Math::min);
+        holdRule.apply(proposal, time);
+        List<TickBatch> batches = new ArrayList<>();
+        List<Tick.Receipt> receipts = new ArrayList<>();
+        List<Envelope> others = new ArrayList<>();
+        Map<Integer, Long> nextOffsets = new HashMap<>();
+        Envelope inInstalments = null;
+        for (Envelope envelope : proposal.envelopes()) {
+            // Their senders go on sending those that must wait.
+            boolean isLong = isLong(envelope.submission());
+            boolean waits = holdsUp(envelope.submission())
+                    || (isLong && instalments.areUnderWay())
+                    || (inInstalments != null && envelope.submission() instanceof Submission.Definitions);
+            if (waits || !origins.claim(envelope)) {
+                continue;
+            }
+            if (Gathering.labelOf(envelope.submission()) != null) {
+                Optional.ofNullable(gathering.take(envelope, time))
+                        .ifPresent(outcome -> receipts.add(receipt(envelope, outcome)));
+                continue;
+            }
+            if (isLong) {
+                inInstalments = envelope;
+                continue;
+            }
+            if (ifStillSynced(envelope.submission()) instanceof Submission.DurableBatch batch
+                    && time <= batch.deadline()
+                    && judge.outdated(batch) == null) {
+                long firstOffset = nextOffsets.computeIfAbsent(batch.streamId(), view::nextOffset);
+                BatchJudge.Verdict verdict = judge.log(batch, time, firstOffset);
+                batches.add(verdict.batch());
+                registry.watermarks().noteProducers(batch, envelope.submission(), verdict.batch(), time);
+                nextOffsets.put(batch.streamId(), firstOffset + verdict.batch().rowCount());
+                receipts.add(receipt(envelope, verdict.outcome()));
+            } else {
+                others.add(envelope);
+            }
+        }
+        long lastTime = view.time();
+        Gap gap = Gap.between(lastTime, time);
+        view.apply(new Tick(view.tickIndex() + 1, time, batches, List.of(), List.of()));
+        if (gap != null) {
+            make(new Change.TimeSkipped(gap));
+        }
+        for (Decision decision : proposal.decisions()) {
+            if (decision instanceof Decision.OutOfStep outOfStep && lastTime > 0) {
+                noteOutOfStep(outOfStep, new Gap(lastTime, time));
+            }
+        }
+        registry.watermarks().move(lastTime, time, this::make);
+        derived.move(changes, lastTime);
+        carryOut(others, inInstalments, proposal.decisions(), receipts);
+        applyAnInstalment(!batches.isEmpty() && view.follows(Edition.SEVENTH), receipts);
+        gathering.age(time, instalments.areUnderWay());
+        Lookalikes.splitOff(changes, view, this::split);
+        lossRule.nameLostEnd(proposal);
+        proposal.decisions().forEach(decisions::accept);
+        registry.finishMoves(lastTime, this::make);
+        derived.dropUnread(changes);
+        producers.forgetIdle(time, view.running());
+        conditions.forgetOld(SeriesRule.Moment.at(time, view));
+        audit.makeRoom(view, this::make);
+        Tick tick = new Tick(view.tickIndex(), time, batches, changes, receipts);
+        view.apply(new Change.Chained(Chain.next(view.checksum(), tick)));
+        keeper.add(tick);
+        return tick;
+    }
+
+    Saved snapshot() {
+        return new Saved(
+                view.snapshot(),
+                origins.snapshot(),
+                producers.snapshot(),
+                conditions.snapshot(),
+                registry.snapshot(),
+                keeper.snapshot(),
+                audit.snapshot(),
+                points.snapshot(),
+                instalments.snapshot(),
+                registry.watermarks().learnt(),
+                producers.longReplies().snapshot(),
+                hasLostEnd,
+                registry.watermarks().sharing(),
+                registry.watermarks().sources().snapshot(),
+                registry.watermarks().recovery().snapshot(),
+                conditions.series().snapshot(),
+                audit.filed().snapshot(),
+                lossRule.committedTime(),
+                gathering.snapshot(),
+                registry.settledAt());
+    }
+
+    void restore(Saved saved) {
+        view.restore(saved.view());
+        origins.restore(saved.origins());
+        producers.restore(saved.producers(), saved.replies());
+        conditions.restore(saved.conditions());
+        registry.restore(saved.registry());
+        registry.restoreSettledAt(saved.settledAt());
+        registry.watermarks().restoreLearnt(saved.learnt());
+        derived.restore();
+        keeper.restore(saved.ticks());
+        audit.restore(saved.audit(), saved.filedAudit());
+        lossRule.noteCommitted(saved.committedTime());
+        conditions.series().limitTo(view.pointHalvings());
+        points.restore(saved.points());
+        conditions.series().restore(saved.series());
+        instalments.restore(saved.instalments());
+        gathering.restore(saved.gathering());
+        vetting = null;
+        hasLostEnd = saved.hasLostEnd();
+        registry.watermarks().restoreSharing(saved.sharing());
+        registry.watermarks().sources().restore(saved.sources());
+        registry.watermarks().recovery().restore(saved.recovery());
+    }
+
+    private void noteOutOfStep(Decision.OutOfStep outOfStep, Gap span) {
+        long unexplainedMs = span.to() - span.from() - outOfStep.ranMs();
+        if (outOfStep.kind() == Decision.OutOfStep.Kind.BENT
+                || outOfStep.kind() == Decision.OutOfStep.Kind.UNTIMED
+                || unexplainedMs > SteadiedClock.STEP_MS) {
+            make(new Change.TimeBent(span));
+        }
+        Gap skip = Gap.between(span.from() + outOfStep.ranMs(), span.to());
+        if (skip != null) {
+            make(new Change.TimeUncounted(skip));
+        }
+        if ((skip != null || outOfStep.kind() == Decision.OutOfStep.Kind.UNTIMED) && view.follows(Edition.EIGHTH)) {
+            make(new Change.LogResumed(span));
+        }
+    }
+
+    /** Unwraps a batch, unless a holder that synced it has started again, perhaps with another disk. */
+    private Submission ifStillSynced(Submission submission) {
+        Submission bare = submission instanceof Submission.StampedBatch stamped ? stamped.synced() : submission;
+        return bare instanceof Submission.SyncedBatch synced && origins.areCurrent(synced.syncedBy())
+                ? synced.batch()
+                : bare;
+    }
+
+    /** A DROP in the log of release 0.1.0 must be replayed whole. */
+    private boolean isLong(Submission submission) {
+        return Instalments.areIn(submission)
+                || (view.follows(Edition.FIFTH) && MixedList.isLong(submission))
+                || (view.follows(Edition.THIRD) && DropList.isLong(submission))
+                || (view.follows(Edition.SECOND) && Cascade.isLong(submission, view.catalog()));
+    }
+
+    private void carryOut(
+            List<Envelope> envelopes,
+            @Nullable Envelope inInstalments,
+            List<Decision> decided,
+            List<Tick.Receipt> receipts) {
+        envelopes.forEach(envelope -> receipts.add(receipt(envelope, carryOut(ifStillSynced(envelope.submission())))));
+        if (inInstalments != null) {
+            Optional.ofNullable(beginInstalments(inInstalments))
+                    .ifPresent(outcome -> receipts.add(receipt(inInstalments, outcome)));
+        }
+        for (Decision decision : decided) {
+            Gathering.Whole whole = gathering.whole();
+            if (decision instanceof Decision.Vetted verdict && whole != null && whole.isJudgedBy(verdict)) {
+                gathering.clear();
+                vetting = null;
+                Optional.ofNullable(beginVetted(whole, verdict))
+                        .ifPresent(outcome -> receipts.add(receipt(whole.envelope(), outcome)));
+            }
+        }
+    }
+
+    private void applyAnInstalment(boolean isBesideRecords, List<Tick.Receipt> receipts) {
+        instalments.goOn(
+                view.time(),
+                isBesideRecords,
+                view.catalog(),
+                (request, statements) -> define(request, statements, true),
+                (envelope, outcome) -> receipts.add(
+                        receipt(envelope, remembered((Submission.Definitions) envelope.submission(), outcome))));
+    }
+
+    private Outcome.@Nullable Refused refusalIfRevoked(Submission submission) {
+        return submission instanceof OnBehalf request && view.follows(Edition.THIRD)
+                ? view.tokens().refusalOf(request.caller())
+                : null;
+    }
+
+    private Outcome carryOut(Submission submission) {
+        Outcome revoked = refusalIfRevoked(submission);
+        if (revoked != null) {
+            return revoked;
+        } else if (submission instanceof Submission.Unconfirmed word) {
+            audit.add(word, view.time());
+        } else if (submission instanceof Submission.Definitions definitions) {
+            Outcome earlier = earlierOutcomeOf(definitions);
+            return earlier != null
+                    ? earlier
+                    : remembered(definitions, define(definitions, definitions.statements(), false));
+        } else if (submission instanceof Submission.Numbered numbered) {
+            return carryOutOnce(numbered);
+        } else if (submission instanceof Submission.Consent consent) {
+            return consent.holdsIn(view) ? carryOut(consent.word()) : Submission.Consent.LAPSED;
+        } else if (submission instanceof Submission.SetStanding set) {
+            return audited(set.caller(), () -> membership.setStanding(set));
+        } else if (submission instanceof Submission.Drain drain) {
+            return audited(drain.caller(), () -> membership.drain(drain));
+        } else if (submission instanceof Submission.CreateToken create) {
+            return audited(create.caller(), () -> view.tokens().create(create.token(), view.time(), this::make));
+        } else if (submission instanceof Submission.RevokeToken revoke) {
+            return audited(revoke.caller(), () -> view.tokens().revoke(revoke.name(), view.time(), this::make));
+        } else if (submission instanceof Submission.AcceptLoss accept) {
+            return audited(accept.caller(), () -> {
+                lossRule.accept();
+                return new Outcome.Done();
+            });
+        } else if (submission instanceof Submission.FinalizeUpgrade upgrade) {
+            return audited(upgrade.caller(), () -> LevelRule.apply(upgrade, view, this::make));
+        } else if (submission instanceof Submission.Outgrown outgrown) {
+            split(outgrown);
+        } else if (submission instanceof Submission.OutOfDisk outOfDisk) {
+            SplitRule.apply(outOfDisk, view, this::make, stop -> registry.stop(stop, this::make));
+        } else if (submission instanceof Submission.RaiseFloor raise) {
+            FloorRule.apply(raise, view.shardMap(), this::make);
+        } else if (submission instanceof Submission.LowerFloor lower) {
+            FloorRule.apply(lower, view, this::make);
+        } else if (submission instanceof Submission.RaiseReaches raise) {
+            view.shardMap().raiseReaches(raise.reaches(), this::make);
+        } else if (submission instanceof Submission.RenewLease renewal) {
+            view.shardMap().leases().renew(renewal, this::make);
+        } else if (submission instanceof Submission.Unfoldable unfoldable) {
+            SplitRule.stopsFor(unfoldable, view).forEach(stop -> registry.stop(stop, this::make));
+        } else if (submission instanceof Submission.MoveSink move) {
+            return view.sinks().move(move, this::make);
+        } else if (submission instanceof Submission.MoveNotedSink noted) {
+            return view.sinks().moveNoted(noted, this::make);
+        } else if (submission instanceof Submission.FailSink failure) {
+            view.sinks().fail(failure, this::make);
+        } else if (submission instanceof Submission.CutTableHistory cut) {
+            view.retentions().cutHistory(cut, this::make);
+        } else if (submission instanceof Submission.Recall recall) {
+            return judge.recall(recall, view.time());
+        } else if (submission instanceof Submission.SyncedBatch) {
+            return new Outcome.Refused(
+                    ErrorCode.UNAVAILABLE, "a node that stored the records has restarted since; nothing was applied");
+        } else if (submission instanceof Submission.DurableBatch batch) {
+            return Objects.requireNonNullElse(
+                    judge.outdated(batch),
+                    new Outcome.Refused(
+                            ErrorCode.UNAVAILABLE,
+                            "the records took too long to reach the leader; nothing was applied"));
+        }
+        lossRule.carryOut(submission);
+        return new Outcome.Done();
+    }
+
+    /** Its number is kept as that of a request with no statements. */
+    private Outcome carryOutOnce(Submission.Numbered numbered) {
+        Submission.Definitions empty =
+                new Submission.Definitions(Caller.ANYONE, List.of(), numbered.number(), numbered.digest());
+        Outcome earlier = earlierOutcomeOf(empty);
+        if (earlier != null) {
+            return earlier;
+        }
+        Outcome outcome = carryOut(numbered.request());
+        if (!(numbered.request() instanceof Submission.Barrier)) {
+            remembered(empty, outcome instanceof Outcome.Done ? Submission.Numbered.REPEATED : outcome);
+        }
+        return outcome;
+    }
+
+    private void split(Submission.Outgrown request) {
+        SplitRule.apply(request, view, this::make, stop -> registry.stop(stop, this::make));
+    }
+
+    private void giveUp(Decision.GiveUpQuery decision) {
+        QueryInfo query = view.catalog().query(decision.queryId());
+        if (query != null) {
+            view.shardMap()
+                    .givenThrough(query)
+                    .ifPresent(given ->
+                            registry.stop(new QueryStop(query.id(), given + 1, decision.message()), this::make));
+        }
+    }
+
+    private Outcome audited(Caller caller, Supplier<Outcome> request) {
+        int before = changes.size();
+        Outcome outcome = request.get();
+        audit.add(caller, changes.subList(before, changes.size()), view);
+        return outcome;
+    }
+
+    private Outcome define(Submission.Definitions request, List<Definition> statements, boolean isInstalment) {
+        return audited(
+                request.caller(),
+                () -> registry.define(request.caller(), statements, view.time(), roomBytes, isInstalment, this::make));
+    }
+
+    /** Null if the outcome is still to come. */
+    private @Nullable Outcome beginVetted(Gathering.Whole whole, Decision.Vetted verdict) {
+        Submission.Definitions request = whole.request();
+        Outcome foregone = foregoneOutcomeOf(request);
+        long[] plan = verdict.plan();
+        if (foregone != null) {
+            return foregone;
+        } else if (verdict.refusal() != null) {
+            return remembered(request, verdict.refusal());
+        } else if (plan != null && MixedList.isPlan(plan)) {
+            instalments.beginMixed(whole.envelope(), plan);
+        } else if (plan != null || Cascade.isLong(request, view.catalog())) {
+            instalments.begin(whole.envelope(), whole.mentions(), view.catalog());
+        } else {
+            return carryOut(request);
+        }
+        return null;
+    }
+
+    private @Nullable Outcome foregoneOutcomeOf(Submission.Definitions request) {
+        Outcome revoked = refusalIfRevoked(request);
+        return revoked != null ? revoked : earlierOutcomeOf(request);
+    }
+
+    /** Before the seventh edition a long request comes in one piece, and every voter checks it at once. Null if its outcome is still to come. */
+    private @Nullable Outcome beginInstalments(Envelope envelope) {
+        Submission.Definitions request = (Submission.Definitions) envelope.submission();
+        Outcome earlier = foregoneOutcomeOf(request);
+        if (earlier != null) {
+            return earlier;
+        }
+        if (MixedList.isLong(request)) {
+            long[] plan = registry.planOf(request, view.time(), roomBytes);
+            if (plan == null) {
+                return carryOut(request);
+            }
+            instalments.beginMixed(envelope, plan);
+            return null;
+        }
+        List<Definition> statements = Instalments.areIn(request) ? Instalments.allOf(request) : List.of();
+        Outcome.Refused refused = DropList.isLong(request)
+                ? registry.checkDrops(request, view.time())
+                : registry.check(request.caller(), statements, view.time(), roomBytes);
+        if (refused != null) {
+            return remembered(request, refused);
+        }
+        instalments.begin(envelope, Mentions.of(statements), view.catalog());
+        return null;
+    }
+
+    /** Null unless its number decides. */
+    private @Nullable Outcome earlierOutcomeOf(Submission.Definitions request) {
+        ProducerNumber number = request.number();
+        if (number != null) {
+            // What release 0.1.0 refused must be refused again when its log is replayed.
+            int extraRoom = view.follows(Edition.SECOND) ? Limits.MORE_PRODUCERS_OF_STATEMENTS : 0;
+            ProducerTable.Lookup lookup = producers.lookUp(number, request.digest(), view.time(), extraRoom);
+            if (lookup instanceof ProducerTable.Lookup.Repeat repeat) {
+                return repeat.definitions() != null
+                        ? repeat.definitions()
+                        : new Outcome.Refused(
+                                ErrorCode.SEQUENCE_REUSED, "this Producer-Seq was already used for records");
+            } else if (lookup instanceof ProducerTable.Lookup.Refusal refusal) {
+                return refusal.refused();
+            }
+        }
+        return null;
+    }
+
+    private Outcome remembered(Submission.Definitions request, Outcome outcome) {
+        ProducerNumber number = request.number();
+
+        boolean toBePlannedAgain =
+                outcome instanceof Outcome.Refused refused && refused.code().retryable();
+        if (number != null && !toBePlannedAgain) {
+            long givenAt = view.follows(Edition.THIRD) ? view.time() : 0;
+            producers.rememberDefinitions(number, request.digest(), view.time(), outcome, givenAt);
+        }
+        return outcome;
+    }
+
+    private void declare(Cases<Decision> cases) {
+        cases.on(Decision.Admit.class, membership::admit);
+        cases.on(Decision.Presence.class, membership::notePresence);
+        cases.on(Decision.GiveUpOn.class, lost -> membership.giveUpOn(lost.memberId()));
+        cases.on(Decision.CallUp.class, callUp -> membership.callUp(callUp.memberId()));
+        cases.on(Decision.ShardsSaved.class, this::cut);
+        cases.on(
+                Decision.MoveQuery.class,
+                move -> registry.beginMove(move.queryId(), registry.heavy()::destinationOf, this::make));
+        cases.on(Decision.Split.class, split -> split(split.request()));
+        cases.on(Decision.Rejoin.class, rejoin -> registry.beginRejoin(rejoin.queryId(), this::make));
+        cases.on(Decision.WithdrawMove.class, move -> registry.withdrawMove(move.understudyId(), this::make));
+        cases.on(Decision.StopQuery.class, stop -> registry.stop(stop.stop(), this::make));
+        cases.on(Decision.GiveUpQuery.class, this::giveUp);
+        cases.on(
+                Decision.SplitOff.class,
+                split -> registry.beginMove(
+                        split.queryId(), query -> new ShardId(query.lane(), split.partition()), this::make));
+        cases.on(Decision.ChangeRules.class, change -> {
+            if (!view.follows(Edition.SECOND)) {
+                make(new Change.RulesChanged(view.time()));
+            }
+        });
+        cases.on(Decision.BeginEdition.class, begin -> {
+            if (!view.follows(begin.edition())) {
+                make(new Change.EditionBegun(begin.edition(), view.time()));
+            }
+        });
+        cases.on(Decision.TrimProducers.class, trim -> producers.trimTo(trim.bytes()));
+        cases.on(Decision.Room.class, room -> producers.longReplies().trimTo(room.repliesBytes()));
+        cases.on(
+                Decision.Confirm.class,
+                applied -> Optional.ofNullable(keeper.unarchived(applied.tickIndex()))
+                        .ifPresent(tick -> lossRule.noteCommitted(tick.time())));
+        cases.on(Decision.TicksArchived.class, archived -> keeper.archivedThrough(archived.index()));
+        cases.on(Decision.Make.class, made -> {
+            // The rest of a list of drops would be refused for a name that had expired since it was checked.
+            if (!(made.change() instanceof Change.QueriesExpired
+                    && (instalments.areDrops() || gathering.whole() != null))) {
+                make(made.change());
+            }
+        });
+
+        // This is read with the requests.
+        cases.ignore(Decision.Vetted.class);
+        // The rules of time and loss read these from the proposal, before its requests are judged.
+        cases.ignore(Decision.OutOfStep.class);
+        cases.ignore(Decision.Doubt.class);
+        cases.ignore(Decision.ClocksSeemFast.class);
+        cases.ignore(Decision.CutHold.class);
+        cases.ignore(Decision.AllHeldUp.class);
+    }
+
+    private void cut(Decision.ShardsSaved saved) {
+        // A fork that is newer than the decision still needs the log from its parent's checkpoints on.
+        long time = Math.min(
+                Math.min(saved.time(), view.backfills().allowCutThrough()),
+                view.shardMap().newbornsNeedLogFrom(null));
+        if (time > view.cut().time()) {
+            make(keeper.cutAt(time, audit.filed().expire(view), view));
+        }
+    }
+
+    private void make(Change change) {
+        if (change instanceof Change.StreamDropped dropped) {
+            conditions.forget(dropped.streamId());
+            registry.watermarks().onDropped(dropped.streamId());
+            derived.onDropping(dropped.streamId());
+        } else if (change instanceof Change.QueryDropped dropped) {
+            derived.onDropping(dropped);
+        } else if (change instanceof Change.QueryStopped stopped) {
+            derived.onStopping(stopped);
+        }
+        view.apply(change);
+        changes.add(change);
+        conditions.series().onChange(change, view);
+        if (change instanceof Change.NewRules rules) {
+            derived.restore();
+            if (rules.edition() == Edition.SEVENTH) {
+                // Until now only the voters have known the owners.
+                view.owners().toChanges().forEach(this::make);
+            }
+            registry.watermarks().onNewRules(this::make);
+        } else if (change instanceof Change.StreamsForgotten forgotten) {
+            Arrays.stream(forgotten.streamIds())
+                    .filter(id -> view.catalog().stream(id).schema().watermark() == null)
+                    .forEach(registry.watermarks()::forget);
+        }
+    }
+
+    private static Tick.Receipt receipt(Envelope envelope, Outcome outcome) {
+        return new Tick.Receipt(envelope.incarnation(), envelope.number(), outcome);
+    }
+}

@@ -1,0 +1,54 @@
+package dev.millrace.cluster.sequencer.batches;
+
+import dev.millrace.records.Limits;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectRBTreeMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.List;
+
+/** The hashes of the lines without a timestamp that each stream has taken. A retry can come at any time, so they last as long as the stream. */
+final class UnstampedPoints {
+    /** In rising order. */
+    record Saved(int streamId, long[] lines) {}
+
+    private final Int2ObjectMap<LongSet> byStream = new Int2ObjectRBTreeMap<>();
+    private int count;
+
+    boolean has(int streamId, long line) {
+        return byStream.getOrDefault(streamId, LongSet.of()).contains(line);
+    }
+
+    long bytes() {
+        return 2L * Long.BYTES * count;
+    }
+
+    int room() {
+        return Limits.UNSTAMPED_POINTS - count;
+    }
+
+    void add(int streamId, long line) {
+        count += byStream.computeIfAbsent(streamId, id -> new LongOpenHashSet()).add(line) ? 1 : 0;
+    }
+
+    void forget(int streamId) {
+        LongSet lines = byStream.remove(streamId);
+        count -= lines == null ? 0 : lines.size();
+    }
+
+    List<Saved> snapshot() {
+        return byStream.int2ObjectEntrySet().stream()
+                .map(each -> new Saved(
+                        each.getIntKey(), each.getValue().longStream().sorted().toArray()))
+                .toList();
+    }
+
+    void restore(List<Saved> saved) {
+        byStream.clear();
+        count = 0;
+        for (Saved each : saved) {
+            byStream.put(each.streamId(), new LongOpenHashSet(each.lines()));
+            count += each.lines().length;
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** What the voters keep of the past: recent ticks, and the audit record. */
+package dev.millrace.cluster.sequencer.history;

@@ -1,0 +1,159 @@
+package dev.millrace.cluster.sequencer.statements;
+
+import dev.millrace.cluster.view.Change;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.cluster.view.Sink;
+import dev.millrace.cluster.view.SinkPosition;
+import dev.millrace.cluster.view.StatementResult;
+import dev.millrace.engine.time.Edition;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.Limits;
+import dev.millrace.records.Name;
+import dev.millrace.sql.Statement;
+import dev.millrace.sql.plan.QueryPlan;
+import dev.millrace.sql.plan.SinkTarget;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The sinks as they would be after a {@link Draft}'s statements so far. */
+final class SinkDrafts {
+    private final ClusterView view;
+    private final QueryDrafts queries;
+    private final Consumer<Draft.Step> steps;
+    private final Map<String, Sink> byKey = new TreeMap<>();
+
+    SinkDrafts(ClusterView view, QueryDrafts queries, Consumer<Draft.Step> steps) {
+        this.view = view;
+        this.queries = queries;
+        this.steps = steps;
+        view.sinks().all().forEach(sink -> byKey.put(sink.name().key(), sink));
+    }
+
+    StatementResult create(Statement.CreateSink create) {
+        Sink existing = byKey.get(create.name().key());
+        if (existing != null && create.ifAbsent()) {
+            return resultOf(existing.name()).withNotice(Draft.EXISTS_ALREADY);
+        }
+        Sink sink = existing == null ? begin(create) : replace(existing, create);
+        byKey.put(sink.name().key(), sink);
+        if (byKey.size() > Limits.SINKS) {
+            throw Draft.refusal(
+                    ErrorCode.LIMIT_EXCEEDED, create.line(), "past the limit of " + Limits.SINKS + " sinks");
+        } else if (!sink.equals(existing)) {
+            make(new Change.SinkDefined(sink));
+        }
+        return resultOf(sink.name())
+                .withNotice(
+                        sink.target().lacksSecret()
+                                ? "it sends nothing until CREATE OR REPLACE SINK gives it its secret"
+                                : null);
+    }
+
+    StatementResult order(Statement.OrderSink order) {
+        Sink sink = byKey.get(order.name().key());
+        boolean pauses = order.verb() == Statement.OrderSink.Verb.PAUSE;
+        if (sink == null && order.ifPresent()) {
+            return resultOf(order.name()).withNotice(Draft.DOES_NOT_EXIST);
+        } else if (sink == null) {
+            throw Draft.refusal(
+                    ErrorCode.UNKNOWN_SINK,
+                    order.line(),
+                    "no such sink: " + order.name().written());
+        } else if (order.verb() == Statement.OrderSink.Verb.DROP) {
+            byKey.remove(sink.name().key());
+            make(new Change.SinkDropped(sink.name()));
+        } else if (pauses != sink.paused()) {
+            byKey.put(sink.name().key(), sink.withPaused(pauses));
+            make(new Change.SinkPaused(sink.name(), pauses));
+        }
+        return resultOf(sink.name());
+    }
+
+    /** For whoever drops these queries. Null if no sink follows any. */
+    @Nullable
+    String noticeOfDrop(List<Name> dropped) {
+        if (byKey.isEmpty()) {
+            return null;
+        }
+        Set<String> keys = dropped.stream().map(Name::key).collect(Collectors.toSet());
+        String names = byKey.values().stream()
+                .filter(sink -> keys.contains(sink.query().key()))
+                .map(sink -> sink.name().written())
+                .collect(Collectors.joining(", "));
+        return names.isEmpty() ? null : "these sinks now wait for a new query of the same name: " + names;
+    }
+
+    /** A new address or secret takes over the old one's position. */
+    private Sink replace(Sink existing, Statement.CreateSink given) {
+        boolean keepsSecrets = view.follows(Edition.EIGHTH);
+        Statement.CreateSink create = keepsSecrets
+                ? new Statement.CreateSink(
+                        given.name(),
+                        given.line(),
+                        given.query(),
+                        given.target().withSecretsOf(existing.target()),
+                        given.replaces(),
+                        given.ifAbsent())
+                : given;
+        if (existing.isRepeatedBy(create)) {
+            return existing;
+        } else if (!create.replaces()) {
+            throw Draft.refusal(
+                    ErrorCode.NAME_IN_USE,
+                    create.line(),
+                    "sink " + create.name().written() + " already exists with another definition");
+        } else if (keepsSecrets
+                && create.target().lacksSecret()
+                && !existing.target().lacksSecret()) {
+            throw Draft.refusal(
+                    ErrorCode.BAD_SQL,
+                    create.line(),
+                    "sink " + create.name().written() + " has no secret that " + SinkTarget.HIDDEN
+                            + " could stand for at this address; write it out");
+        }
+        return existing.sendsTheSameAs(create)
+                ? existing.withTarget(create.target())
+                : begin(create).withPaused(existing.paused() && view.follows(Edition.EIGHTH));
+    }
+
+    private Sink begin(Statement.CreateSink create) {
+        QueryInfo query = queries.live(create.query());
+        String name = create.query().written();
+        if (query == null || query.name().isInternal()) {
+            throw Draft.refusal(
+                    ErrorCode.UNKNOWN_QUERY,
+                    create.line(),
+                    "no such query or alarm: " + name
+                            + (view.catalog().stream(create.query()) == null
+                                    ? ""
+                                    : "; a sink reads a stream through a query on it"));
+        }
+        Sink.Progress start = new Sink.Progress(view.time(), SinkPosition.now(query, view), null);
+        Sink sink = new Sink(
+                create.name(), query.name(), create.target(), view.time(), false, 0, start, null, byKey.size());
+        if (!sink.canFollow(query)) {
+            throw Draft.refusal(
+                    ErrorCode.BAD_SQL,
+                    create.line(),
+                    sink.givesAlerts()
+                            ? "Alertmanager takes raises and clears, and " + name
+                                    + " is no alarm; use CREATE ALARM, or format = 'json'"
+                            : name + ": " + QueryPlan.Latest.GIVES_NO_RESULTS);
+        }
+        return sink;
+    }
+
+    private void make(Change change) {
+        steps.accept(new Draft.Step(change, ""));
+    }
+
+    private static StatementResult resultOf(Name sink) {
+        return new StatementResult(sink.written(), null, null);
+    }
+}

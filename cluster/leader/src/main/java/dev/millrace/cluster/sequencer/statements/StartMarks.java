@@ -1,0 +1,80 @@
+package dev.millrace.cluster.sequencer.statements;
+
+import dev.millrace.cluster.view.Change;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.DerivedStream;
+import dev.millrace.cluster.view.OwnMarks;
+import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.engine.time.WindowGrid;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/** Finds how long the start of a new derived stream is in doubt. A query that began after some records lacks the sessions and matches that those would have begun. */
+public final class StartMarks {
+    private final ClusterView view;
+    private final LateStarts starts;
+    private final Map<Integer, Long> byStream = new HashMap<>();
+
+    public StartMarks(ClusterView view) {
+        this.view = view;
+        starts = new LateStarts(view);
+    }
+
+    /**
+     * Where the query's input is no longer in doubt for its start, or for that of a query under it. A step or a session needs the row before it, so
+     * such an input's first whole window is no better than its partial ones.
+     */
+    public static long settledFrom(QueryInfo query, ClusterView view) {
+        int streamId = query.registration().streamId();
+        DerivedStream stream = view.derived().get(streamId);
+        if (stream == null) {
+            return query.completeFrom();
+        }
+        long settled = Math.max(query.completeFrom(), view.derived().doubtedBefore(streamId));
+        for (int input = 0; input < stream.lives().length; input++) {
+            QueryInfo read = stream.input(input, view.catalog());
+            if (read != null && !read.registration().takesOver() && OwnMarks.beganWith(read, view)) {
+                WindowGrid grid = WindowGrid.of(
+                        stream.plan().inputs().get(input).cadence().asRead());
+                settled = Math.max(settled, grid.firstEndAfter(grid.lastPartialEnd(read.completeFrom())));
+            }
+        }
+        return settled;
+    }
+
+    /** The streams under it must have had theirs. A stream of sessions always has one, which tells them whether any record came before. */
+    public Optional<Change> of(DerivedStream stream) {
+        long before = doubtedBefore(stream);
+        QueryInfo first = stream.input(0, view.catalog());
+        return before > view.derived().state(stream.streamId()).place().through()
+                        || (first != null && first.registration().findsSessions())
+                ? Optional.of(new Change.StartDoubted(stream.streamId(), before))
+                : Optional.empty();
+    }
+
+    private long doubtedBefore(DerivedStream stream) {
+        Long known = byStream.get(stream.streamId());
+        if (known != null) {
+            return known;
+        }
+        long before = 0;
+        for (int input = 0; input < stream.lives().length; input++) {
+            QueryInfo query = stream.input(input, view.catalog());
+            before = Math.max(before, query == null ? 0 : doubtedBefore(query));
+        }
+        byStream.put(stream.streamId(), before);
+        return before;
+    }
+
+    private long doubtedBefore(QueryInfo query) {
+        int streamId = query.registration().streamId();
+        DerivedStream under = view.derived().get(streamId);
+        long read = under == null ? 0 : doubtedBefore(under);
+        long reachMs = query.registration().doubt().reachMs();
+        if (reachMs > 0 && starts.hasPast(streamId)) {
+            read = Math.max(read, settledFrom(query, view)) + reachMs;
+        }
+        return read == 0 ? 0 : WindowGrid.of(query.registration().plan()).lastEndHolding(read - 1);
+    }
+}

@@ -1,0 +1,54 @@
+package dev.millrace.cluster.sequencer.statements;
+
+import dev.millrace.cluster.view.Caller;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Definition;
+import dev.millrace.cluster.view.Outcome;
+import dev.millrace.records.MillraceException;
+import org.jspecify.annotations.Nullable;
+
+/** Finds whether {@link Registry#define} would refuse some statements, and changes nothing. Ticks may pass between any two of them. */
+final class Trial {
+    private final ClusterView view;
+    private final Registry registry;
+    private final Rights rights;
+    private final Draft draft;
+    private long neededBytes;
+    private @Nullable MillraceException refusal;
+
+    Trial(ClusterView view, Registry registry, Caller caller) {
+        this.view = view;
+        this.registry = registry;
+        rights = new Rights(caller, view);
+        draft = new Draft(view, registry, view.time() + 1);
+    }
+
+    void add(Definition definition) {
+        if (refusal != null) {
+            return;
+        }
+        try {
+            draft.add(definition);
+            neededBytes += CatalogRoom.neededFor(draft.steps(), view.catalog(), registry);
+            rights.admit(draft.steps().stream().map(Draft.Step::change).toList());
+        } catch (MillraceException refused) {
+            refusal = refused;
+        }
+        draft.steps().clear();
+        draft.results().clear();
+    }
+
+    /** Null if all of them would be applied. */
+    Outcome.@Nullable Refused finish(long roomBytes) {
+        MillraceException found =
+                refusal != null ? refusal : CatalogRoom.refusalOf(neededBytes, view.catalog(), registry, roomBytes);
+        try {
+            if (found == null) {
+                draft.conclude(rights);
+            }
+        } catch (MillraceException refused) {
+            found = refused;
+        }
+        return found == null ? null : new Outcome.Refused(found.code(), found.getMessage());
+    }
+}

@@ -1,0 +1,362 @@
+package dev.millrace.cluster.sequencer.watermarks;
+
+import dev.millrace.cluster.sequencer.clock.SteadiedClock;
+import dev.millrace.cluster.sequencer.commands.Decision;
+import dev.millrace.cluster.sequencer.commands.Proposal;
+import dev.millrace.cluster.ticks.Envelope;
+import dev.millrace.cluster.view.Change;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Lateness;
+import dev.millrace.cluster.view.Patience;
+import dev.millrace.cluster.view.Spells;
+import dev.millrace.cluster.view.Stranded;
+import dev.millrace.cluster.view.StreamInfo;
+import dev.millrace.cluster.view.Submission;
+import dev.millrace.engine.Lane;
+import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.Gap;
+import dev.millrace.engine.time.Holds;
+import dev.millrace.records.Condition;
+import dev.millrace.records.Watermark;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/**
+ * Keeps the cluster's own delays from making rows late. Each sign that rows are held up stops their stream's clock until
+ * retries have had time to land, and so does each producer that is still {@linkplain SteadyProducers awaited}. A spell that outlasts the bound, or the room for its windows, lets the clock go, and marks the windows instead. Windows on
+ * {@code accepted_at} have no clock to stop, so a stall marks them, back to the last that was sealed and for as long again.
+ */
+public final class HoldRule {
+    /** At level 7, a stream that has had no record is spared a stall this short. Replays depend on it. */
+    private static final long SPARED_AT_SEVENTH_MS = 700;
+
+    /** A spell that is this old is marked, and a hold that has run this long is not lengthened. */
+    public static final long BOUND_MS = 20_000;
+
+    /** How long after the last sign, and after any wait that a refusal asked for, a retry still counts. */
+    static final long GRACE_MS = 2_500;
+
+    private static final long LONGEST_ASKED_WAIT_MS = 5_000;
+
+    private final ClusterView view;
+    private final Watermarks watermarks;
+    private final Recovery recovery;
+    private final Consumer<Change> make;
+
+    public HoldRule(ClusterView view, Watermarks watermarks, Consumer<Change> make) {
+        this.watermarks = watermarks;
+        recovery = watermarks.recovery();
+        this.view = view;
+        this.make = make;
+    }
+
+    /** Comes before the tick with this time judges any row, while the view still has the time of the one before. */
+    public void apply(Proposal proposal, long time) {
+        boolean isThird = follows(Edition.THIRD, proposal);
+        for (Decision decision : proposal.decisions()) {
+            if (decision instanceof Decision.CutHold cut && isLive(cut.streamId())) {
+                cut(view.catalog().stream(cut.streamId()));
+            }
+        }
+        if (Lane.WHOLE_SECONDS.epochEnd(time) > Lane.WHOLE_SECONDS.epochEnd(view.time())) {
+            view.catalog().liveStreams().forEach(stream -> holdOn(stream, time));
+        }
+        for (Decision decision : proposal.decisions()) {
+            if (decision instanceof Decision.AllHeldUp all) {
+                view.catalog().liveStreams().stream()
+                        .filter(stream -> all.pastBound() || all.overdueMs() > Patience.of(stream))
+                        .forEach(stream -> cover(stream, time, until(time, 0), all.pastBound(), isThird));
+                if (isThird && isStall(all)) {
+                    boolean sparesUnused = !view.doubtsEverySilence()
+                            && !all.pastBound()
+                            && all.overdueMs() <= SPARED_AT_SEVENTH_MS
+                            && view.follows(Edition.SEVENTH);
+                    view.catalog().liveStreams().stream()
+                            .filter(stream -> !sparesUnused || view.nextOffset(stream.id()) > 0)
+                            .forEach(stream -> noteStall(stream, proposal, time, 0));
+                }
+            } else if (decision instanceof Decision.ClocksSeemFast fast) {
+                view.catalog().liveStreams().stream()
+                        .filter(stream -> stream.id() == fast.streamId())
+                        .forEach(stream -> mark(
+                                stream, view.spells(stream.id()).holds().clockAt(view.time()), until(time, 0), true));
+            } else if (decision instanceof Decision.OutOfStep off
+                    && off.distortsStamps()
+                    && (!isThird || jumps(off, time))) {
+                view.catalog().liveStreams().forEach(stream -> markForClock(stream, time, isThird));
+            }
+        }
+        for (Envelope envelope : proposal.envelopes()) {
+            if (envelope.submission() instanceof Submission.HeldUp sign) {
+                for (StreamInfo stream : streamsOf(sign)) {
+                    cover(stream, time, until(time, sign.retryAfterMs()), false, isThird);
+                    lengthenDelay(stream, time);
+                }
+            } else if (envelope.submission() instanceof Submission.Stalled stalled) {
+                for (StreamInfo stream : streamsOf(stalled.sign())) {
+                    cover(stream, time, until(time, stalled.sign().retryAfterMs()), false, isThird);
+                    noteStall(stream, proposal, time, stalled.sign().retryAfterMs());
+                }
+            } else if (envelope.submission() instanceof Submission.LateAsUsual usual) {
+                noteLateness(usual, time);
+            } else if (envelope.submission() instanceof Submission.Behind behind && isLive(behind.streamId())) {
+                make.accept(new Change.ProducersBehind(behind.streamId(), time, behind.producers()));
+            } else if (batchIn(envelope.submission()) instanceof Submission.DurableBatch batch) {
+                for (Submission.Request request : batch.requests()) {
+                    if (request.number() != null
+                            && request.number().condition() instanceof Condition.Lost lost
+                            && isLive(batch.streamId())) {
+                        noteLoss(view.catalog().stream(batch.streamId()), lost.since(), time);
+                    }
+                }
+            }
+        }
+        waitForProducers(time);
+        if (isThird
+                && proposal.decisions().stream()
+                        .anyMatch(each -> each instanceof Decision.OutOfStep off && off.distortsStamps())) {
+            // A lead closes no window early while the watermark is held. The voters' clocks may only seem to lag, as
+            // just after a pause.
+            view.catalog().liveStreams().stream()
+                    .filter(stream -> view.spells(stream.id()).holds().lastUntil() <= time)
+                    .forEach(stream -> markForClock(stream, time, true));
+        }
+        // Each mark ends at a whole second, so one tick in each is enough.
+        if (until(time, 0) > until(view.time(), 0)) {
+            view.stranded().forEach(stranded -> markStranded(stranded, time));
+            recovery.stillLanding().forEach(stream -> lengthenDelay(stream, time));
+            recovery.forgetLapsed();
+        }
+        for (Decision decision : proposal.decisions()) {
+            if (decision instanceof Decision.Doubt doubt && hasUnmarkedStreamAt(time)) {
+                make.accept(new Change.Unsealed(time, Math.max(view.sealedThrough(), time - doubt.ms())));
+            }
+        }
+    }
+
+    private boolean isStall(Decision.AllHeldUp all) {
+        return all.pastBound() || (all.overdueMs() > Patience.MOST_MS && !Patience.excuses(view, all.overdueMs()));
+    }
+
+    /** The stall of an upgrade ends with the tick that begins the new rules. */
+    private boolean follows(Edition edition, Proposal proposal) {
+        return view.follows(edition)
+                || (view.time() > 0 && proposal.decisions().contains(new Decision.BeginEdition(edition)));
+    }
+
+    /**
+     * A source that is behind by its own word has no part in the cluster's delays, so it marks no window on {@code accepted_at}. Nor does it
+     * need time for retries, since its next statement says that they have landed.
+     */
+    private void waitForProducers(long time) {
+        watermarks
+                .sources()
+                .awaitedAt(time)
+                .forEach(stream -> cover(stream, time, Lane.WHOLE_SECONDS.epochEnd(time), false, true));
+        for (StreamInfo stream : recovery.awaitedAt(time)) {
+            cover(stream, time, until(time, 0), false, true);
+            lengthenDelay(stream, time);
+        }
+    }
+
+    private void noteStall(StreamInfo stream, Proposal proposal, long time, long waitMs) {
+        markDelay(stream, until(time, waitMs));
+        if (follows(Edition.SEVENTH, proposal) && takesRecords(stream)) {
+            recovery.noteStall(
+                    stream.id(),
+                    stalledSince(proposal, time),
+                    time,
+                    until(time, waitMs),
+                    OptionalLong.of(time + Math.min(waitMs, LONGEST_ASKED_WAIT_MS)));
+        }
+    }
+
+    private static Submission batchIn(Submission submission) {
+        Submission bare = submission instanceof Submission.StampedBatch stamped ? stamped.synced() : submission;
+        return bare instanceof Submission.SyncedBatch synced ? synced.batch() : bare;
+    }
+
+    /** It reaches over a second ahead, so that a source which goes on losing rows need say so only once a second. */
+    private void noteLoss(StreamInfo stream, long since, long time) {
+        Gap last = view.sourceLosses().lastOf(stream.id());
+        Gap span = new Gap(Math.min(Math.max(since, stream.createdAt()), view.time()), until(time, 0));
+        if (takesRecords(stream) && (span.to() > last.to() || span.from() < last.from())) {
+            make.accept(new Change.SourceLost(stream.id(), new Gap(span.from(), Math.max(span.to(), last.to() + 1))));
+            markDelay(stream, span.to());
+            mark(stream, view.spells(stream.id()).holds().clockAt(view.time()), span.to(), true);
+        }
+    }
+
+    /** No backlog builds up in the time that a step of the clocks skips. */
+    private long stalledSince(Proposal proposal, long time) {
+        for (Decision decision : proposal.decisions()) {
+            if (decision instanceof Decision.OutOfStep off
+                    && off.kind() == Decision.OutOfStep.Kind.BENT
+                    && jumps(off, time)) {
+                return time - off.ranMs();
+            }
+        }
+        return view.sealedThrough();
+    }
+
+    /** Only for logs of release 0.3.0, whose ticks must come out the same. */
+    private void noteLateness(Submission.LateAsUsual usual, long time) {
+        Lateness before = view.spells(usual.streamId()).lateness();
+        Lateness after = before.and(time, usual.bands());
+        if (!after.equals(before) && isLive(usual.streamId())) {
+            make.accept(new Change.LatenessChanged(usual.streamId(), after));
+        }
+    }
+
+    private boolean isLive(int streamId) {
+        return view.catalog().liveStreams().stream().anyMatch(stream -> stream.id() == streamId);
+    }
+
+    /** Once a stall has been called, nothing waits for the unused streams that it spared. */
+    private boolean hasUnmarkedStreamAt(long time) {
+        boolean isAnyMarked = false;
+        boolean isAnySpared = false;
+        for (StreamInfo stream : view.catalog().liveStreams()) {
+            if (view.spells(stream.id()).delayedBefore() >= time) {
+                isAnyMarked = true;
+            } else if (takesRecords(stream) && (view.nextOffset(stream.id()) > 0 || !view.follows(Edition.SEVENTH))) {
+                return true;
+            } else {
+                isAnySpared |= takesRecords(stream);
+            }
+        }
+        return isAnySpared && (!isAnyMarked || view.doubtsEverySilence());
+    }
+
+    private boolean jumps(Decision.OutOfStep off, long time) {
+        return time - view.time() - off.ranMs() > SteadiedClock.STEP_MS;
+    }
+
+    private List<StreamInfo> streamsOf(Submission.HeldUp sign) {
+        return view.catalog().liveStreams().stream()
+                .filter(stream -> sign.streamId() == null || sign.streamId() == stream.id())
+                .toList();
+    }
+
+    /** When the retries that a sign at this time calls for have landed. */
+    private static long until(long time, long waitMs) {
+        return Lane.WHOLE_SECONDS.epochEnd(time + Math.min(waitMs, LONGEST_ASKED_WAIT_MS) + GRACE_MS - 1);
+    }
+
+    /** A derived stream's watermark waits for its rows by itself. */
+    private boolean takesRecords(StreamInfo stream) {
+        return view.catalog().isLive(stream) && !stream.schema().isDerived();
+    }
+
+    private void markDelay(StreamInfo stream, long until) {
+        if (takesRecords(stream) && until > view.spells(stream.id()).delayedBefore()) {
+            make.accept(new Change.RowsDelayed(stream.id(), new Gap(view.sealedThrough(), until)));
+        }
+    }
+
+    /** A lesser sign begins no mark, but shows that the rows of a stall are still landing. */
+    private void lengthenDelay(StreamInfo stream, long time) {
+        Spells spells = view.spells(stream.id());
+        long until = until(time, 0);
+        if (view.follows(Edition.FIFTH)
+                && takesRecords(stream)
+                && time < spells.delayedBefore()
+                && until > spells.delayedBefore()) {
+            make.accept(new Change.RowsDelayed(stream.id(), new Gap(spells.stalledFrom(), until)));
+        }
+    }
+
+    /** The wait for the member is over, so nothing is held. */
+    private void markStranded(Stranded stranded, long time) {
+        Set<Integer> streamIds =
+                stranded.senders().stream().map(Stranded.Sender::streamId).collect(Collectors.toSet());
+        for (StreamInfo stream : view.catalog().liveStreams()) {
+            if (takesRecords(stream) && (time <= stranded.anyStreamUntil() || streamIds.contains(stream.id()))) {
+                markDelay(stream, until(time, 0));
+                if (view.follows(Edition.SEVENTH)) {
+                    recovery.noteStall(stream.id(), view.time(), time, until(time, 0), OptionalLong.empty());
+                }
+                mark(stream, view.spells(stream.id()).holds().clockAt(view.time()), until(time, 0), true);
+            }
+        }
+    }
+
+    /** Unless it is a replay by this clock, marks the stream's timers, and its open windows on measured time. */
+    private void mark(StreamInfo stream, long clock, long until, boolean tellsOfLoss) {
+        Watermark rule = stream.schema().watermark();
+        if (until > view.spells(stream.id()).markedBefore()
+                && (rule == null || !rule.isReplay(view.watermarks(stream.id()).at(view.time()), clock))) {
+            make.accept(new Change.WindowsMarked(stream.id(), view.time(), until));
+            if (rule != null && tellsOfLoss) {
+                make.accept(new Change.WindowsLost(stream.id(), view.time(), until));
+            }
+        }
+    }
+
+    private void cover(StreamInfo stream, long time, long until, boolean pastBound, boolean isThird) {
+        if (!takesRecords(stream)) {
+            return;
+        }
+        Spells spells = view.spells(stream.id());
+        Holds holds = spells.holds();
+        long before = view.time();
+        long from = holds.clockAt(before);
+        if (stream.schema().watermark() == null) {
+            // It has no clock to stop, so its alarms are marked from the first sign.
+            mark(stream, from, until, false);
+            return;
+        }
+        boolean holding = holds.lastUntil() > before;
+        boolean marking = spells.markedBefore() > before;
+        boolean isCut = holding && spells.isHoldCut() && until > spells.heldUntil();
+        if (until > spells.heldUntil() && (holding ? before - from <= BOUND_MS && !isCut : !marking)) {
+            long step = view.follows(Edition.EIGHTH) ? Math.min(until, Lane.WHOLE_SECONDS.epochEnd(time)) : until;
+            if (step > holds.lastUntil()) {
+                make.accept(new Change.WatermarkHeld(stream.id(), new Holds.Hold(from, step)));
+            }
+            if (step < until) {
+                make.accept(new Change.HoldOwed(stream.id(), until, false));
+            }
+        } else if (isThird && time - before > BOUND_MS && time > holds.lastUntil()) {
+            // The windows that end in a long stall then close together, and are told as one loss.
+            make.accept(new Change.WatermarkHeld(stream.id(), new Holds.Hold(from, Lane.WHOLE_SECONDS.epochEnd(time))));
+        }
+        if (pastBound || marking || isCut || time - from > BOUND_MS) {
+            mark(stream, from, until, isThird);
+        }
+    }
+
+    /** Takes the next step of a hold that has further to go. */
+    private void holdOn(StreamInfo stream, long time) {
+        Spells spells = view.spells(stream.id());
+        long step = Math.min(spells.heldUntil(), Lane.WHOLE_SECONDS.epochEnd(time));
+        if (step > spells.holds().lastUntil()) {
+            make.accept(new Change.WatermarkHeld(
+                    stream.id(), new Holds.Hold(spells.holds().clockAt(view.time()), step)));
+        }
+    }
+
+    /** The hold ends with its present step, and the rest of it is marked instead. */
+    private void cut(StreamInfo stream) {
+        Spells spells = view.spells(stream.id());
+        long end = spells.holds().lastUntil();
+        if (end > view.time()) {
+            if (spells.heldUntil() > end) {
+                mark(stream, spells.holds().clockAt(view.time()), spells.heldUntil(), true);
+            }
+            make.accept(new Change.HoldOwed(stream.id(), end, true));
+        }
+    }
+
+    /** No hold can help while the log's time is not the senders'. */
+    private void markForClock(StreamInfo stream, long time, boolean isThird) {
+        if (stream.schema().watermark() != null
+                && takesRecords(stream)
+                && time > view.spells(stream.id()).markedBefore()) {
+            mark(stream, view.time(), Lane.WHOLE_SECONDS.epochEnd(time), isThird);
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** How each tick moves, holds and marks the streams' watermarks. */
+package dev.millrace.cluster.sequencer.watermarks;
