@@ -25,7 +25,7 @@ class KnownIssuesTest {
             CODE.matcher(row.group(2)).results().forEach(test -> listed.add(row.group(1) + " in " + test.group(1)));
         }
         Set<String> marked = new TreeSet<>();
-        try (Stream<Path> modules = Stream.concat(Files.list(ROOT), Files.list(ROOT.resolve("cluster")))) {
+        try (Stream<Path> modules = Files.walk(ROOT, 2)) {
             for (Path tests : modules.filter(module -> !module.endsWith("testkit"))
                     .map(module -> module.resolve("src/test"))
                     .filter(Files::isDirectory)

@@ -20,7 +20,9 @@ public enum Edition {
     /** The rules of release 0.4.0. */
     SEVENTH,
     /** The rules of release 0.5.0. */
-    EIGHTH;
+    EIGHTH,
+    /** The rules of release 0.6.0. */
+    NINTH;
 
     private static final List<Edition> ALL = List.of(values());
 
