@@ -195,7 +195,6 @@ paths:
       x-roles: [ingest]
       parameters:
         - {name: precision, in: query, schema: {enum: [ns, n, us, u, ms, s, m, h], default: ns}}
-        - {name: unstamped, in: query, description: Every line with no timestamp is a new reading, schema: {enum: [new]}}
         - $ref: "#/components/parameters/ProducerId"
         - $ref: "#/components/parameters/ProducerSeq"
       requestBody: {required: true, content: {text/plain: {}}}
@@ -214,7 +213,6 @@ paths:
       x-roles: [ingest]
       parameters:
         - {name: precision, in: query, schema: {enum: [ns, n, us, u, ms, s, m, h], default: ns}}
-        - {name: unstamped, in: query, description: Every line with no timestamp is a new reading, schema: {enum: [new]}}
         - $ref: "#/components/parameters/ProducerId"
         - $ref: "#/components/parameters/ProducerSeq"
       requestBody: {required: true, content: {text/plain: {}}}

@@ -121,8 +121,7 @@ class InfluxClientTest {
             }
         }
         assertThat(Logs.column(client, "a", "k")).hasSize(2000).containsOnly(1L);
-        assertThat(Logs.column(client, "b", "k")).hasSize(2001).endsWith(2L, 3L);
-        assertThat(Logs.column(client, "b_rejected", "content")).containsExactly("b k=3i", "b k=3i");
+        assertThat(Logs.column(client, "b", "k")).hasSize(2003).endsWith(2L, 3L, 3L, 3L);
         assertThat(Logs.column(client, "a_rejected", "content")).containsExactly("a k=oops 5");
         assertThat(Logs.column(client, "unknown_rejected", "reason")).containsExactly("there is no stream named 'c'");
     }
@@ -204,7 +203,7 @@ class InfluxClientTest {
     }
 
     @Test
-    void aWriterSaysWhetherAnUnstampedLineIsNew() throws Exception {
+    void anUnstampedLineCountsEachTimeUnlessItsNumberIsTheSame() throws Exception {
         client.sql("CREATE STREAM plain (k INT)");
         List<String> rejected = new ArrayList<>();
         for (String said : List.of("", "", "new", "1", "1", "2")) {
@@ -216,8 +215,8 @@ class InfluxClientTest {
                 rejected.add(response.header("Rejected-Rows", "0"));
             }
         }
-        assertThat(rejected).containsExactly("0", "1", "0", "0", "0", "0");
-        assertThat(Logs.column(client, "plain", "k")).hasSize(4);
+        assertThat(rejected).containsOnly("0");
+        assertThat(Logs.column(client, "plain", "k")).hasSize(5);
     }
 
     @Test

@@ -101,9 +101,6 @@ public final class Limits {
     /** Of older points, each series keeps the stretches of time that they lay in. Past this many series, those of a stream share theirs. */
     public static final int REMEMBERED_SERIES = 500_000;
 
-    /** A line with no timestamp is known for as long as its stream lasts. While so many are, any other is rejected. */
-    public static final int UNSTAMPED_POINTS = 250_000;
-
     public static final int LINE_MEASUREMENTS = 1000;
     public static final int LINE_PAIRS = 1024;
     public static final int LINE_EXPANDED_BYTES = 32 << 20;

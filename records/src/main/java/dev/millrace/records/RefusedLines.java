@@ -10,11 +10,9 @@ public record RefusedLines(int from, int to, Cause cause) {
                 + " remembered one by one. If it is new, send it as NDJSON or CSV"),
         SUPERSEDED("the table's row for this key has been changed since the point's timestamp, or may have been."
                 + " To overwrite it anyway, use SQL, NDJSON or CSV"),
-        MAY_BE_RETRY("it has no timestamp, and the same line came before, so it may be a retry."
-                + " Give it a timestamp, or add unstamped=new to the URL"),
-        TOO_MANY_UNSTAMPED(
-                "it has no timestamp, and " + Limits.UNSTAMPED_POINTS + " others are being remembered, so its"
-                        + " retry could not be recognised. Give it a timestamp, or add unstamped=new to the URL");
+        /** Only for a node of a release before 0.6.0, as is the next. */
+        MAY_BE_RETRY("it has no timestamp, and the same line came before, so it may be a retry"),
+        TOO_MANY_UNSTAMPED("it has no timestamp, and too many such lines are being remembered");
 
         private final String reason;
 

@@ -33,23 +33,13 @@ public final class LineProtocol {
 
     public record Target(Name stream, Schema schema) {}
 
-    /** What a line with no stamp is if the same line came before. */
-    public enum Unstamped {
-        /** A retry or a new reading: nothing tells which. */
-        IN_DOUBT,
-        /** A new reading, by its writer's word. */
-        NEW,
-        /** A retry if it is of the same delivery, which its writer has numbered. */
-        NUMBERED
-    }
-
     /**
      * One arrival of a body.
      *
      * @param source what the rejected rows say they came from
-     * @param id the same for two arrivals only if they are {@link Unstamped#NUMBERED} alike
+     * @param id the same for two arrivals only if their writer has numbered them alike. Otherwise each line with no stamp is a new reading
      */
-    public record Delivery(Bytes body, Precision precision, String source, UUID id, Unstamped unstamped) {}
+    public record Delivery(Bytes body, Precision precision, String source, UUID id, boolean isNumbered) {}
 
     /**
      * A body, sorted by stream. No entry is empty.
@@ -162,7 +152,7 @@ public final class LineProtocol {
     }
 
     private static RejectedPile newRejectedPile(Delivery delivery, PointFingerprints fingerprints) {
-        return new RejectedPile(delivery.source(), fingerprints, delivery.unstamped() == Unstamped.NUMBERED);
+        return new RejectedPile(delivery.source(), fingerprints, delivery.isNumbered());
     }
 
     private LineProtocol readAll() {
@@ -258,7 +248,7 @@ public final class LineProtocol {
 
     private Sorted finish() {
         Map<Name, Taken> good = new LinkedHashMap<>();
-        taken.forEach((stream, pile) -> good.put(stream, pile.finish(delivery.unstamped() == Unstamped.IN_DOUBT)));
+        taken.forEach((stream, pile) -> good.put(stream, pile.finish()));
         good.values().removeIf(part -> part.rows().rowCount() == 0);
         good.values().forEach(part -> checkSize(part.rows().bytes().length()));
         Map<Name, Rejected> bad = new LinkedHashMap<>();

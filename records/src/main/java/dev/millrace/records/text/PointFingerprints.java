@@ -107,12 +107,10 @@ final class PointFingerprints {
         }
     }
 
-    /** Of the point that was last read, which has no stamp and became a row. Returns a hash that the same line has in any delivery. */
-    long addUnstamped(ByteWriter out) {
+    /** Of the point that was last read, which has no stamp and became a row. */
+    void addUnstamped(ByteWriter out) {
         sumParts(true);
-        long content = low;
         finishInDelivery(line.measurement.start, out);
-        return content;
     }
 
     /** Of the point that was last added as a row. */

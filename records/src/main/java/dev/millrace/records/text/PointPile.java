@@ -41,22 +41,20 @@ final class PointPile {
         spans.add(line.measurement.start);
         spans.add(line.pointEnd());
         long before = stamp;
-        long identity;
         if (line.stamp.isEmpty()) {
-            identity = fingerprints.addUnstamped(lines);
+            fingerprints.addUnstamped(lines);
             series = isTable ? writer.keyHash() : fingerprints.tagsHash();
             stamp = SeriesPoints.UNSTAMPED;
         } else {
             boolean isRespelt = fingerprints.addStamped(lines);
             series = isTable ? writer.keyHash() : fingerprints.tagsHash();
-            identity = series;
             stamp = precision.toNanos(writer.stamp());
             if (isRespelt) {
                 copyThrough(lines.size() - Condition.Points.BYTES_EACH);
                 fingerprints.addAsWritten(asWritten);
             }
         }
-        places.putLong(identity).putSigned(stamp - before);
+        places.putLong(series).putSigned(stamp - before);
         if (stamp == SeriesPoints.UNSTAMPED) {
             places.putLong(series);
         }
@@ -71,7 +69,7 @@ final class PointPile {
         }
     }
 
-    LineProtocol.Taken finish(boolean checksUnstamped) {
+    LineProtocol.Taken finish() {
         if (asWritten.size() > 0) {
             copyThrough(lines.size());
         }
@@ -82,7 +80,7 @@ final class PointPile {
                         asWritten.size() > 0 ? new Condition.Points(asWritten.view()) : null,
                         places.view(),
                         joined.build().toArray(),
-                        checksUnstamped),
+                        /* checksUnstamped= */ false),
                 spans.build().toArray());
     }
 

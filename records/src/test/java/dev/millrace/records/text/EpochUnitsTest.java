@@ -89,7 +89,7 @@ class EpochUnitsTest {
                 Precision.named(precision),
                 "test",
                 new UUID(0, 0),
-                LineProtocol.Unstamped.IN_DOUBT);
+                false);
         LineProtocol.Sorted sorted =
                 LineProtocol.sort(delivery, Map.of("s", new LineProtocol.Target(STREAM, SCHEMA)), 0);
         assertThat(times(sorted.rows().get(STREAM).rows())).containsExactly(1801384200000L);

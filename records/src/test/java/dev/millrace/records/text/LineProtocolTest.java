@@ -242,7 +242,7 @@ class LineProtocolTest {
         }
         UUID id = new UUID(0, DELIVERIES.incrementAndGet());
         return LineProtocol.sort(
-                new LineProtocol.Delivery(Bytes.of(body), precision, "test", id, LineProtocol.Unstamped.IN_DOUBT),
+                new LineProtocol.Delivery(Bytes.of(body), precision, "test", id, false),
                 targets,
                 NOW);
     }

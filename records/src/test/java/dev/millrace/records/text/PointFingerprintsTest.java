@@ -80,12 +80,6 @@ class PointFingerprintsTest {
         assertThat(of(first, 1)).isNotIn(of(first, 2), of(again, 1), of(again, 2));
     }
 
-    /** A meter whose next reading is the same sends the same bytes, so the log is told which line it is, and rejects it if in doubt. */
-    @Test
-    void anUnstampedPointThatIsSentAgainIsKnownByItsPlace() {
-        assertThat(placesOf("m id=2")).isEqualTo(placesOf("m id=2i")).isNotEqualTo(placesOf("m id=3"));
-    }
-
     @Test
     void aPointsPlaceIsItsTagsAndItsStamp() {
         assertThat(placesOf("m,a=1,b=2 id=1 @"))
@@ -130,7 +124,7 @@ class PointFingerprintsTest {
                 Precision.named(precision),
                 "test",
                 new UUID(0, deliveries++),
-                LineProtocol.Unstamped.IN_DOUBT);
+                false);
         return LineProtocol.sort(delivery, Map.of("m", target, "M", target), 0);
     }
 }

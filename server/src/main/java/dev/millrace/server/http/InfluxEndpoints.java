@@ -3,7 +3,6 @@ package dev.millrace.server.http;
 import dev.millrace.records.Limits;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.text.LineProtocol.Delivery;
-import dev.millrace.records.text.LineProtocol.Unstamped;
 import dev.millrace.records.text.Precision;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -32,8 +31,6 @@ final class InfluxEndpoints {
         Precision precision = Precision.named(Requests.value(request.url(), "precision"));
         IngestHead.refuseOrder(request.headers());
         ProducerNumber number = Requests.producerNumber(request.headers());
-        Unstamped asked = unstampedIn(request);
-        Unstamped unstamped = number == null ? asked : Unstamped.NUMBERED;
         UUID id = number == null
                 ? UUID.randomUUID()
                 : UUID.nameUUIDFromBytes(
@@ -42,19 +39,11 @@ final class InfluxEndpoints {
                 Limits.INGEST_BODY_BYTES,
                 body -> new LineWrite(
                                 request.node(),
-                                new Delivery(body, precision, LineWrite.SOURCE, id, unstamped),
+                                new Delivery(body, precision, LineWrite.SOURCE, id, number != null),
                                 request.thread())
                         .run()
                         .thenApply(InfluxEndpoints::reply),
                 refusal -> request.node().watch(null, CompletableFuture.failedFuture(refusal)));
-    }
-
-    private static Unstamped unstampedIn(Request request) {
-        return switch (Requests.value(request.url(), "unstamped")) {
-            case "" -> Unstamped.IN_DOUBT;
-            case "new" -> Unstamped.NEW;
-            default -> throw Requests.bad("unstamped must be new, or be left out");
-        };
     }
 
     private static Reply reply(LineWrite.Written written) {

@@ -18,7 +18,6 @@ import dev.millrace.records.text.LineProtocol.Rejected;
 import dev.millrace.records.text.LineProtocol.Sorted;
 import dev.millrace.records.text.LineProtocol.Taken;
 import dev.millrace.records.text.LineProtocol.Target;
-import dev.millrace.records.text.LineProtocol.Unstamped;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.server.runtime.Pools;
@@ -136,7 +135,7 @@ final class LineWrite {
                 .handle((saved, failure) -> {
                     if (failure != null) {
                         throw explained(
-                                refusalIn(failure), sorted.stamped() || delivery.unstamped() == Unstamped.NUMBERED);
+                                refusalIn(failure), sorted.stamped() || delivery.isNumbered());
                     }
                     return new Written(rejectedRows.get(), lateRows.get());
                 });

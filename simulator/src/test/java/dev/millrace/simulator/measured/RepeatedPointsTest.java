@@ -8,7 +8,6 @@ import dev.millrace.records.Ack;
 import dev.millrace.records.Name;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.text.LineProtocol;
-import dev.millrace.records.text.LineProtocol.Unstamped;
 import dev.millrace.records.text.Precision;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
@@ -43,7 +42,7 @@ final class RepeatedPointsTest {
 
     private Ack send(String body) {
         LineProtocol.Delivery delivery = new LineProtocol.Delivery(
-                Bytes.of(body.getBytes(UTF_8)), Precision.MILLISECONDS, "test", new UUID(0, 0), Unstamped.IN_DOUBT);
+                Bytes.of(body.getBytes(UTF_8)), Precision.MILLISECONDS, "test", new UUID(0, 0), false);
         LineProtocol.Target target =
                 new LineProtocol.Target(S, desk.view(0).catalog().stream(0).schema());
         LineProtocol.Taken taken = LineProtocol.sort(delivery, Map.of("s", target), desk.now())

@@ -44,7 +44,7 @@ public final class SeriesRule {
     /**
      * The stream that a request is for.
      *
-     * @param checksUnstamped before {@link Edition#EIGHTH}, false for a stream from before this rule
+     * @param checksUnstamped whether an earlier release may have a repeated line with no stamp refused
      * @param uncheckedFromNanos with {@code uncheckedToNanos}, the time in which it took points without this rule
      */
     record Target(
@@ -60,16 +60,21 @@ public final class SeriesRule {
         static Target of(StreamInfo stream, ClusterView view, long time) {
             long ruleBeganAt = view.rulesChangedAt(Edition.SEVENTH);
             boolean isTable = stream.schema().isTable();
+            boolean checksUnstamped = !countsEveryUnstampedLine(view)
+                    && (view.follows(Edition.EIGHTH) || stream.createdAt() >= ruleBeganAt);
             // Until then, collectors may be sending what they kept while all nodes were stopped for that upgrade.
             return view.follows(Edition.EIGHTH) && time - ruleBeganAt > Limits.REMEMBERED_POINTS_MS
                     ? new Target(
                             stream.id(),
                             isTable,
-                            true,
+                            checksUnstamped,
                             TimeUnit.MILLISECONDS.toNanos(stream.createdAt()),
                             TimeUnit.MILLISECONDS.toNanos(ruleBeganAt))
-                    : new Target(
-                            stream.id(), isTable, view.follows(Edition.EIGHTH) || stream.createdAt() >= ruleBeganAt);
+                    : new Target(stream.id(), isTable, checksUnstamped);
+        }
+
+        private static boolean countsEveryUnstampedLine(ClusterView view) {
+            return view.follows(Edition.NINTH);
         }
 
         boolean mayHaveTakenUnchecked(long stamp) {
@@ -140,6 +145,8 @@ public final class SeriesRule {
             view.catalog().tables().stream()
                     .filter(table -> table.droppedAt() == Long.MAX_VALUE)
                     .forEach(table -> noteUnseenRows(table.id(), Moment.at(view.time(), view)));
+        } else if (change instanceof Change.EditionBegun begun && begun.edition() == Edition.NINTH) {
+            unstamped.restore(List.of());
         }
     }
 

@@ -1,14 +1,18 @@
 package dev.millrace.cluster.sequencer.batches;
 
-import dev.millrace.records.Limits;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectRBTreeMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 
-/** The hashes of the lines without a timestamp that each stream has taken. A retry can come at any time, so they last as long as the stream. */
+/**
+ * The hashes of the lines without a timestamp that each stream has taken from nodes of releases 0.4.0 and 0.5.0, which had their repeats
+ * refused. It only replays their logs and serves their requests until an upgrade is finalized.
+ */
 final class UnstampedPoints {
+    private static final int MOST = 250_000;
+
     /** In rising order. */
     record Saved(int streamId, long[] lines) {}
 
@@ -24,7 +28,7 @@ final class UnstampedPoints {
     }
 
     int room() {
-        return Limits.UNSTAMPED_POINTS - count;
+        return MOST - count;
     }
 
     void add(int streamId, long line) {

@@ -19,7 +19,6 @@ import dev.millrace.records.RefusedLines;
 import dev.millrace.records.RefusedLines.Cause;
 import dev.millrace.records.Schema;
 import dev.millrace.records.text.LineProtocol;
-import dev.millrace.records.text.LineProtocol.Unstamped;
 import dev.millrace.records.text.Precision;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.records.wire.Codec;
@@ -183,33 +182,33 @@ class SeriesRuleTest {
     }
 
     @Test
-    void anUnstampedLineIsRefusedWhileItMayBeARetry() {
-        assertThat(send("m a=1\nm a=1\nm a=2")).isEqualTo(taken(3));
-        restart();
-        assertThat(send("m a=2\nm a=3")).isEqualTo(refused(1, 0, 1, Cause.MAY_BE_RETRY));
-        target = new SeriesRule.Target(4, false, true);
-        assertThat(send("m a=2")).as("in another stream").isEqualTo(taken(1));
+    void aBreakersSecondTripCountsThoughItsLineCameBefore() {
+        for (String state : List.of("m,k=7 a=1", "m,k=7 a=0", "m,k=7 a=1")) {
+            assertThat(send(state)).isEqualTo(taken(1));
+            restart();
+        }
     }
 
     @Test
-    void anUnstampedLineThatIsRetriedMuchLaterDoesNotCountAgain() {
-        send("m a=1");
-        now = new SeriesRule.Moment(now.tickIndex(), now.time() + 365 * 86_400_000L);
-        forgetAll();
-        restart();
-        assertThat(send("m a=1")).isEqualTo(refused(0, 0, 1, Cause.MAY_BE_RETRY));
-    }
-
-    @Test
-    void norDoesOneInAStreamFromAnEarlierRelease() {
+    void anEarlierReleasesRepeatedLineIsRefusedUntilTheUpgradeIsFinalized() {
         StreamInfo stream = new StreamInfo(3, M, new Schema(COLUMNS, false), 0, 0);
         ClusterView view = new ClusterView();
         view.apply(new Change.EditionBegun(Edition.SEVENTH, 1));
         assertThat(SeriesRule.Target.of(stream, view).checksUnstamped()).isFalse();
         view.apply(new Change.EditionBegun(Edition.EIGHTH, 2));
         target = SeriesRule.Target.of(stream, view);
-        send("m a=1");
-        assertThat(send("m a=1").taken()).as("rows taken of the retry").isZero();
+        assertThat(sendAsEarlierRelease("m a=1\nm a=1")).isEqualTo(taken(2));
+        forgetAll();
+        restart();
+        assertThat(sendAsEarlierRelease("m a=1")).isEqualTo(refused(0, 0, 1, Cause.MAY_BE_RETRY));
+
+        Change ninth = new Change.EditionBegun(Edition.NINTH, 3);
+        view.apply(ninth);
+        conditions.series().onChange(ninth, view);
+        target = SeriesRule.Target.of(stream, view);
+
+        assertThat(sendAsEarlierRelease("m a=1")).isEqualTo(taken(1));
+        assertThat(conditions.series().snapshot().unstamped()).isEmpty();
     }
 
     @Test
@@ -218,7 +217,7 @@ class SeriesRuleTest {
         ClusterView view = new ClusterView();
         view.apply(new Change.EditionBegun(Edition.SEVENTH, 20_000));
         target = SeriesRule.Target.of(stream, view, now.time());
-        conditions.sift(read("m a=1 10", 0, Unstamped.IN_DOUBT).lines(), target, now);
+        conditions.sift(read("m a=1 10", 0, false).lines(), target, now);
         assertThat(send("m a=1 18")).as("before the upgrade is finalized").isEqualTo(taken(1));
         view.apply(new Change.EditionBegun(Edition.EIGHTH, 20_000));
         target = SeriesRule.Target.of(stream, view, 30_000);
@@ -234,16 +233,8 @@ class SeriesRuleTest {
     @Test
     @KnownBug(value = "E8", shows = "the correction")
     void aCorrectionOfAPointThatAnEarlierReleaseTookIsRefused() {
-        conditions.sift(read("m a=1 10", 0, Unstamped.IN_DOUBT).lines(), target, now);
+        conditions.sift(read("m a=1 10", 0, false).lines(), target, now);
         assertThat(send("m a=2 10")).as("the correction").isEqualTo(refused(0, 0, 1, Cause.TAKEN));
-    }
-
-    @Test
-    void anUnstampedLineCountsEachTimeByItsWritersWordOrInAnOlderStream() {
-        send("m a=1");
-        assertThat(judge(read("m a=1", ++deliveries, Unstamped.NEW))).isEqualTo(taken(1));
-        target = new SeriesRule.Target(3, false, false);
-        assertThat(send("m a=1")).isEqualTo(taken(1));
     }
 
     @Test
@@ -264,7 +255,7 @@ class SeriesRuleTest {
         send("m a=1 3600");
         StampSummary.Run sound = new StampSummary.Run(10_000, 10_000, 1);
         StampSummary whole = new StampSummary(List.of(sound, new StampSummary.Run(3_600_000, 3_600_000, 1)), 2, 10_000);
-        Sifting sifting = conditions.sift(read("m a=1 10\nm a=1 3600", 9, Unstamped.IN_DOUBT), target, now);
+        Sifting sifting = conditions.sift(read("m a=1 10\nm a=1 3600", 9, false), target, now);
 
         assertThat(sifting.narrow(whole, new long[] {10_000, 3_600_000}).runs())
                 .filteredOn(run -> run.rows() > 0)
@@ -273,25 +264,19 @@ class SeriesRuleTest {
 
     @Test
     void aNumberTellsARetryFromANewReading() {
-        assertThat(judge(read("m a=1", 1, Unstamped.NUMBERED))).isEqualTo(taken(1));
-        assertThat(judge(read("m a=1", 2, Unstamped.NUMBERED))).isEqualTo(taken(1));
-        assertThat(judge(read("m a=1", 1, Unstamped.NUMBERED))).isEqualTo(taken(0));
+        assertThat(judge(read("m a=1", 1, true))).isEqualTo(taken(1));
+        assertThat(judge(read("m a=1", 2, true))).isEqualTo(taken(1));
+        assertThat(judge(read("m a=1", 1, true))).isEqualTo(taken(0));
     }
 
     @Test
-    void anUnstampedLineThatCannotBeRememberedIsRefused() {
-        sendAll(Limits.UNSTAMPED_POINTS - 1, point -> "m a=" + point);
-        assertThat(send("m b=1\nm b=2")).isEqualTo(refused(1, 1, 2, Cause.TOO_MANY_UNSTAMPED));
-        restart();
-        target = new SeriesRule.Target(4, false, true);
-        assertThat(send("m b=2")).isEqualTo(refused(0, 0, 1, Cause.TOO_MANY_UNSTAMPED));
-        conditions.forget(3);
-        assertThat(send("m b=2")).as("once the full stream is dropped").isEqualTo(taken(1));
+    void thereIsNoLimitOnDifferentUnstampedLines() {
+        sendAll(260_000, point -> "m a=" + point);
     }
 
     @Test
     void aLineThatAnEarlierReleaseTookIsARepeat() {
-        conditions.sift(read("m a=1 10\nm a=1 11", 0, Unstamped.IN_DOUBT).lines(), target, now);
+        conditions.sift(read("m a=1 10\nm a=1 11", 0, false).lines(), target, now);
         assertThat(send("m a=1 10\nm a=1 12\nm a=1 11\nm b=1 11")).isEqualTo(refused(1, 3, 4, Cause.TAKEN));
     }
 
@@ -312,13 +297,18 @@ class SeriesRuleTest {
     }
 
     private Judged send(String body) {
-        return judge(read(body, ++deliveries, Unstamped.IN_DOUBT));
+        return judge(read(body, ++deliveries, false));
     }
 
-    private Condition.SeriesPoints read(String body, long id, Unstamped unstamped) {
+    private Judged sendAsEarlierRelease(String body) {
+        Condition.SeriesPoints read = read(body, ++deliveries, false);
+        return judge(new Condition.SeriesPoints(read.lines(), null, read.places(), read.joined(), true));
+    }
+
+    private Condition.SeriesPoints read(String body, long id, boolean isNumbered) {
         Schema schema = target.isTable() ? Schema.ofTable(COLUMNS, false, List.of(0)) : new Schema(COLUMNS, false);
         LineProtocol.Delivery delivery = new LineProtocol.Delivery(
-                Bytes.of(body.getBytes(UTF_8)), Precision.SECONDS, "test", new UUID(id, id), unstamped);
+                Bytes.of(body.getBytes(UTF_8)), Precision.SECONDS, "test", new UUID(id, id), isNumbered);
         return LineProtocol.sort(delivery, Map.of("m", new LineProtocol.Target(M, schema)), 0)
                 .rows()
                 .get(M)
