@@ -80,6 +80,12 @@ public final class Limits {
     public static final int PRODUCERS = 200_000;
     public static final int PRODUCERS_PER_USER = 100_000;
 
+    /** For the numbers and replies of producers that have been silent for a day. */
+    public static final int IDLE_PRODUCER_BYTES = 8 << 20;
+
+    /** Past those bytes, so many more keep their highest number. */
+    public static final int IDLE_PRODUCERS = 500_000;
+
     /** Room past both limits that only statements may take, so that producers of records cannot keep a DROP out. */
     public static final int MORE_PRODUCERS_OF_STATEMENTS = 50_000;
 

@@ -85,11 +85,7 @@ class EpochUnitsTest {
     })
     void lineProtocolRejectsOnlyThePoint(String precision, String goodStamp, String bad, String reason) {
         LineProtocol.Delivery delivery = new LineProtocol.Delivery(
-                text("s " + bad + "\ns v=1 " + goodStamp),
-                Precision.named(precision),
-                "test",
-                new UUID(0, 0),
-                false);
+                text("s " + bad + "\ns v=1 " + goodStamp), Precision.named(precision), "test", new UUID(0, 0), false);
         LineProtocol.Sorted sorted =
                 LineProtocol.sort(delivery, Map.of("s", new LineProtocol.Target(STREAM, SCHEMA)), 0);
         assertThat(times(sorted.rows().get(STREAM).rows())).containsExactly(1801384200000L);

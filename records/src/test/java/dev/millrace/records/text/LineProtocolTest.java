@@ -241,10 +241,7 @@ class LineProtocolTest {
             }
         }
         UUID id = new UUID(0, DELIVERIES.incrementAndGet());
-        return LineProtocol.sort(
-                new LineProtocol.Delivery(Bytes.of(body), precision, "test", id, false),
-                targets,
-                NOW);
+        return LineProtocol.sort(new LineProtocol.Delivery(Bytes.of(body), precision, "test", id, false), targets, NOW);
     }
 
     static List<String> show(Schema schema, EncodedRows rows) {

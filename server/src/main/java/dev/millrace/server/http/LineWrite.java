@@ -134,8 +134,7 @@ final class LineWrite {
                         all(sorted.rows().entrySet().stream().map(part -> sendPoints(part.getKey(), part.getValue()))))
                 .handle((saved, failure) -> {
                     if (failure != null) {
-                        throw explained(
-                                refusalIn(failure), sorted.stamped() || delivery.isNumbered());
+                        throw explained(refusalIn(failure), sorted.stamped() || delivery.isNumbered());
                     }
                     return new Written(rejectedRows.get(), lateRows.get());
                 });

@@ -74,8 +74,7 @@ final class ExtremeRequestsTest {
                     "{\"queries\": [{\"name\": \"{query}\", \"after\": {count}, \"notices_after\": {count}, \"life\": {number}}]}"));
 
     private static final List<String> PARAMETERS = List.of(
-            "from={number} limit={number} since={number} after={number} query={query} precision={unit}"
-                    .split(" "));
+            "from={number} limit={number} since={number} after={number} query={query} precision={unit}".split(" "));
 
     private final Random random = new Random(Long.getLong("extreme.from", 1));
     private final Address address = FreePorts.address();

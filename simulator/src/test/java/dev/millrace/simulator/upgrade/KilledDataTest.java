@@ -165,8 +165,8 @@ final class KilledDataTest {
         Map<String, LineProtocol.Target> targets =
                 Map.of("points", new LineProtocol.Target(stream, new Schema(List.of(), true)));
         Bytes body = Bytes.of(point.getBytes(StandardCharsets.UTF_8));
-        LineProtocol.Delivery delivery = new LineProtocol.Delivery(
-                body, Precision.MILLISECONDS, "", new UUID(0, 0), false);
+        LineProtocol.Delivery delivery =
+                new LineProtocol.Delivery(body, Precision.MILLISECONDS, "", new UUID(0, 0), false);
         return LineProtocol.sort(delivery, targets, 0).rows().get(stream).condition();
     }
 

@@ -262,7 +262,11 @@ public final class SequencerState {
         proposal.decisions().forEach(decisions::accept);
         registry.finishMoves(lastTime, this::make);
         derived.dropUnread(changes);
-        producers.forgetIdle(time, view.running());
+        if (view.follows(Edition.NINTH)) {
+            producers.retireIdle(time, view.running());
+        } else {
+            producers.forgetIdle(time, view.running());
+        }
         conditions.forgetOld(SeriesRule.Moment.at(time, view));
         audit.makeRoom(view, this::make);
         Tick tick = new Tick(view.tickIndex(), time, batches, changes, receipts);

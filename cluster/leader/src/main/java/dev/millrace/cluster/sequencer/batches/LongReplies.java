@@ -23,6 +23,9 @@ public final class LongReplies {
     private static final int LONGEST_SHORT_BYTES = 200;
     private static final int LONGEST_DIGESTED_BYTES = 64 << 10;
     private static final int ENTRY_BYTES = 200;
+    private static final Outcome GIVEN_UP = new Outcome.Refused(
+            ErrorCode.SEQUENCE_TOO_OLD,
+            "this request was answered before, and its long reply has since made way for later ones; nothing was applied again");
 
     public record Saved(String key, long givenAt, byte[] encoded) {}
 
@@ -65,12 +68,12 @@ public final class LongReplies {
             return remembered;
         }
         Saved kept = entryOf(filed.key()).kept;
-        return kept != null
-                ? OUTCOMES.decode(Bytes.of(kept.encoded()))
-                : new Outcome.Refused(
-                        ErrorCode.SEQUENCE_TOO_OLD,
-                        "this request was answered before, and its long reply has since made way for later ones;"
-                                + " nothing was applied again");
+        return kept != null ? OUTCOMES.decode(Bytes.of(kept.encoded())) : GIVEN_UP;
+    }
+
+    /** What is left of a reply that has been released. */
+    static Outcome afterRelease(Outcome remembered) {
+        return remembered instanceof Outcome.Filed ? GIVEN_UP : remembered;
     }
 
     void release(Outcome remembered) {

@@ -6,19 +6,22 @@ import dev.millrace.records.Ack;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
 import dev.millrace.records.ProducerNumber;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Each producer's highest numbers and their replies, so that a repeat is answered and not applied again. */
+/**
+ * Each producer's highest numbers and their replies, so that a repeat is answered and not applied again. One that has been silent for a day
+ * moves to {@link IdleProducers}, which frees its place, and comes back with its next request.
+ */
 public final class ProducerTable {
-    private static final long FORGET_AFTER_MS = 25L * 3_600_000;
+    private static final long IDLE_AFTER_MS = 25L * 3_600_000;
 
     private static final int SEQUENCE = 0;
     private static final int DIGEST = 1;
@@ -49,7 +52,30 @@ public final class ProducerTable {
 
     /** The entries are {@code WIDTH} longs each. They form a ring, in order of sequence from wherever the lowest is. */
     public record Saved(
-            String id, long lastRequestAt, long forgottenThrough, long[] entries, List<SqlReply> sqlReplies) {}
+            String id, long lastRequestAt, long forgottenThrough, long[] entries, List<SqlReply> sqlReplies) {
+        long bytes() {
+            return bytesOf(entries, sqlReplies);
+        }
+
+        /** No higher number has been used. */
+        long highest() {
+            long highest = forgottenThrough;
+            for (int at = 0; at < entries.length; at += WIDTH) {
+                highest = Math.max(highest, entries[at + SEQUENCE]);
+            }
+            return highest;
+        }
+
+        /** Whether this number was applied with other content. */
+        private boolean isReused(long sequence, long digest) {
+            for (int at = 0; at < entries.length; at += WIDTH) {
+                if (entries[at + SEQUENCE] == sequence) {
+                    return entries[at + ACCEPTED] > REFUSED && entries[at + DIGEST] != digest;
+                }
+            }
+            return false;
+        }
+    }
 
     private static final class Producer {
         long lastRequestAt;
@@ -102,7 +128,12 @@ public final class ProducerTable {
         }
 
         long bytes() {
-            return (long) Long.BYTES * entries.length + (long) REPLY_BYTES * sqlReplies.size();
+            return bytesOf(entries, sqlReplies);
+        }
+
+        Saved saved(String id) {
+            shared = true;
+            return new Saved(id, lastRequestAt, forgottenThrough, entries, sqlReplies);
         }
     }
 
@@ -113,6 +144,7 @@ public final class ProducerTable {
 
     private final Map<String, Integer> countsByUser = new HashMap<>();
 
+    private final IdleProducers idle = new IdleProducers();
     private final LongReplies longReplies = new LongReplies();
     private long bytes;
 
@@ -146,6 +178,9 @@ public final class ProducerTable {
     /** A new producer is let in up to {@code extraRoom} past the limits. */
     public Lookup lookUp(ProducerNumber number, long digest, long time, int extraRoom) {
         Producer producer = producers.get(number.producerId());
+        if (producer == null) {
+            producer = recall(number, digest);
+        }
         if (producer == null) {
             return roomFor(number, extraRoom);
         }
@@ -218,26 +253,19 @@ public final class ProducerTable {
         insert(producer, new long[] {number.sequence(), digest, 0, 0, 0, 0});
     }
 
+    /** Frees the places of those that have been silent for a day. */
+    public void retireIdle(long time, RunningTime running) {
+        removeIdle(time, running, idle::add);
+    }
+
+    /** The rule before level 9, under which a later repeat counts again. */
     public void forgetIdle(long time, RunningTime running) {
-        Iterator<Map.Entry<String, Producer>> oldestFirst = producers.entrySet().iterator();
-        while (oldestFirst.hasNext()) {
-            Map.Entry<String, Producer> oldest = oldestFirst.next();
-            if (running.between(oldest.getValue().lastRequestAt, time) <= FORGET_AFTER_MS) {
-                return;
-            }
-            count(oldest.getKey(), -1);
-            release(oldest.getValue());
-            oldestFirst.remove();
-        }
+        removeIdle(time, running, forgotten -> {});
     }
 
     public List<Saved> snapshot() {
-        List<Saved> saved = new ArrayList<>(producers.size());
-        producers.forEach((id, producer) -> {
-            producer.shared = true;
-            saved.add(new Saved(
-                    id, producer.lastRequestAt, producer.forgottenThrough, producer.entries, producer.sqlReplies));
-        });
+        List<Saved> saved = idle.snapshot();
+        producers.forEach((id, producer) -> saved.add(producer.saved(id)));
         return saved;
     }
 
@@ -246,20 +274,54 @@ public final class ProducerTable {
         producers.clear();
         countsByUser.clear();
         bytes = 0;
-        for (Saved saved : all) {
-            Producer producer = new Producer();
-            producer.lastRequestAt = saved.lastRequestAt();
-            producer.forgottenThrough = saved.forgottenThrough();
-            producer.entries = saved.entries();
-            producer.first = placeOfLowest(saved.entries());
-            producer.shared = true;
-            producer.sqlReplies = saved.sqlReplies().stream()
-                    .map(sql -> new SqlReply(sql.sequence(), longReplies.file(sql.reply(), 0)))
+        idle.restore(all).forEach(this::admit);
+    }
+
+    private void removeIdle(long time, RunningTime running, Consumer<Saved> onRemoved) {
+        Iterator<Map.Entry<String, Producer>> oldestFirst = producers.entrySet().iterator();
+        while (oldestFirst.hasNext()) {
+            Map.Entry<String, Producer> oldest = oldestFirst.next();
+            Producer producer = oldest.getValue();
+            if (running.between(producer.lastRequestAt, time) <= IDLE_AFTER_MS) {
+                return;
+            }
+            count(oldest.getKey(), -1);
+            release(producer);
+            producer.sqlReplies = producer.sqlReplies.stream()
+                    .map(sql -> new SqlReply(sql.sequence(), LongReplies.afterRelease(sql.reply())))
                     .toList();
-            producers.put(saved.id(), producer);
-            bytes += producer.bytes();
-            count(saved.id(), 1);
+            onRemoved.accept(producer.saved(oldest.getKey()));
+            oldestFirst.remove();
         }
+    }
+
+    /**
+     * Takes back an idle producer, even past the limits, since its request may be a repeat. If that has other content under a known number,
+     * the id has begun to count again, as a weekly job's may, and is a new producer's.
+     */
+    private @Nullable Producer recall(ProducerNumber number, long digest) {
+        Saved saved = idle.remove(number.producerId());
+        return saved == null || saved.isReused(number.sequence(), digest) ? null : admit(saved);
+    }
+
+    private Producer admit(Saved saved) {
+        Producer producer = new Producer();
+        producer.lastRequestAt = saved.lastRequestAt();
+        producer.forgottenThrough = saved.forgottenThrough();
+        producer.entries = saved.entries();
+        producer.first = placeOfLowest(saved.entries());
+        producer.shared = true;
+        producer.sqlReplies = saved.sqlReplies().stream()
+                .map(sql -> new SqlReply(sql.sequence(), longReplies.file(sql.reply(), 0)))
+                .toList();
+        producers.put(saved.id(), producer);
+        bytes += producer.bytes();
+        count(saved.id(), 1);
+        return producer;
+    }
+
+    private static long bytesOf(long[] entries, List<SqlReply> sqlReplies) {
+        return (long) Long.BYTES * entries.length + (long) REPLY_BYTES * sqlReplies.size();
     }
 
     /** A user has a limit of its own, so that it cannot leave the others no room. */

@@ -3,8 +3,10 @@ package dev.millrace.cluster.sequencer.batches;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.sequencer.batches.ProducerTable.Lookup;
+import dev.millrace.cluster.view.Outcome;
 import dev.millrace.cluster.view.RunningTime;
 import dev.millrace.records.Ack;
+import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
 import dev.millrace.records.ProducerNumber;
 import java.util.List;
@@ -85,7 +87,7 @@ class ProducerTableTest {
     }
 
     @Test
-    void aProducerIsKeptForADayAfterItsLastRequest() {
+    void beforeLevel9AProducerIsKeptForADayAfterItsLastRequest() {
         remember(0);
         table.lookUp(number(0), 0, 20 * HOUR_MS);
 
@@ -93,6 +95,62 @@ class ProducerTableTest {
         assertThat(table.snapshot()).hasSize(1);
         table.forgetIdle(46 * HOUR_MS, RunningTime.UNBROKEN);
         assertThat(table.snapshot()).isEmpty();
+    }
+
+    @Test
+    void aRepeatGetsTheFirstReplyAfterAYearOfSilence() {
+        LongStream.of(0, 1, 3).forEach(this::remember);
+        retireAndRestart();
+
+        assertThat(table.bytes()).isZero();
+        assertThat(verdict(table, 2)).as("one that never arrived").isEqualTo("new");
+        assertThat(table.lookUp(number(3), 3, 1)).isEqualTo(new Lookup.Repeat(new Ack(1, 0, 3, true), 0, null));
+        assertThat(verdict(table, 4)).isEqualTo("new");
+    }
+
+    @Test
+    void soDoesARepeatedStatementUnlessItsReplyWasLong() {
+        Outcome brief = new Outcome.Defined(List.of());
+        table.rememberDefinitions(number(0), 0, 1, brief, 1);
+        table.rememberDefinitions(number(1), 1, 1, new Outcome.Refused(ErrorCode.UNKNOWN_STREAM, "x".repeat(999)), 1);
+        retireAndRestart();
+
+        assertThat(table.longReplies().bytes()).isZero();
+        assertThat(((Lookup.Repeat) table.lookUp(number(0), 0, 1)).definitions())
+                .isEqualTo(brief);
+        assertThat(((Lookup.Repeat) table.lookUp(number(1), 1, 1)).definitions())
+                .isInstanceOfSatisfying(
+                        Outcome.Refused.class,
+                        refused -> assertThat(refused.code()).isEqualTo(ErrorCode.SEQUENCE_TOO_OLD));
+    }
+
+    @Test
+    void anIdleIdMayBeginAgainWithOtherContent() {
+        LongStream.of(0, 1).forEach(this::remember);
+        retireAndRestart();
+
+        assertThat(table.lookUp(number(0), 70, 1)).isInstanceOf(Lookup.New.class);
+        assertThat(table.lookUp(number(1), 71, 1)).isInstanceOf(Lookup.New.class);
+    }
+
+    @Test
+    void behindManyIdleProducersARepeatIsRefusedAndNewOnesAreNot() {
+        remember(7);
+        addIdleProducers(Limits.IDLE_PRODUCERS);
+
+        assertThat(verdict(table, 7)).isEqualTo("SEQUENCE_TOO_OLD");
+        assertThat(verdict(table, 8)).isEqualTo("new");
+        assertThat(table.lookUp(new ProducerNumber("fresh", 0), 0, 1)).isInstanceOf(Lookup.New.class);
+    }
+
+    @Test
+    void idleProducersTakeBoundedRoom() {
+        addIdleProducers(2 * Limits.IDLE_PRODUCERS);
+
+        assertThat(table.snapshot().stream()
+                        .mapToLong(ProducerTable.Saved::bytes)
+                        .sum())
+                .isLessThan(Limits.IDLE_PRODUCER_BYTES + 2L * Long.BYTES * Limits.IDLE_PRODUCERS);
     }
 
     @Test
@@ -110,6 +168,19 @@ class ProducerTableTest {
         assertThat(table.lookUp(busy, 0, 1)).isInstanceOf(Lookup.Repeat.class);
         assertThat(verdict(table, WINDOW - 1)).isEqualTo("SEQUENCE_TOO_OLD");
         assertThat(verdict(table, WINDOW)).isEqualTo("new");
+    }
+
+    private void addIdleProducers(int count) {
+        for (int id = 0; id < count; id++) {
+            table.rememberRecords(new ProducerNumber("once" + id, 0), 0, 1, 1, id, 0);
+            table.retireIdle(26 * HOUR_MS, RunningTime.UNBROKEN);
+        }
+        retireAndRestart();
+    }
+
+    private void retireAndRestart() {
+        table.retireIdle(365 * 24 * HOUR_MS, RunningTime.UNBROKEN);
+        table.restore(table.snapshot(), table.longReplies().snapshot());
     }
 
     private void remember(long sequence) {
@@ -139,7 +210,7 @@ class ProducerTableTest {
         ProducerNumber another = new ProducerNumber("another", 0);
         assertThat(restored.lookUp(another.ofUser("ana"), 0, 2)).isInstanceOf(ProducerTable.Lookup.Refusal.class);
         assertThat(restored.lookUp(another.ofUser("bob"), 0, 2)).isInstanceOf(ProducerTable.Lookup.New.class);
-        restored.forgetIdle(26 * 3_600_000L, RunningTime.UNBROKEN);
+        restored.retireIdle(26 * 3_600_000L, RunningTime.UNBROKEN);
         assertThat(restored.lookUp(another.ofUser("ana"), 0, 3)).isInstanceOf(ProducerTable.Lookup.New.class);
     }
 }
