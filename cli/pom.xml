@@ -140,6 +140,20 @@
               <overWriteReleases>true</overWriteReleases>
             </configuration>
           </execution>
+          <!-- Netty would unpack these at each start, which a read-only or noexec temporary folder prevents. -->
+          <execution>
+            <id>epoll</id>
+            <goals>
+              <goal>unpack-dependencies</goal>
+            </goals>
+            <phase>package</phase>
+            <configuration>
+              <includeArtifactIds>netty-transport-native-epoll</includeArtifactIds>
+              <includes>META-INF/native/*.so</includes>
+              <outputDirectory>${project.build.directory}/lib</outputDirectory>
+              <overWriteReleases>true</overWriteReleases>
+            </configuration>
+          </execution>
           <!-- The tests' S3 server. It runs in its own process, so its libraries stay off their class path. -->
           <execution>
             <id>s3proxy</id>

@@ -37,6 +37,10 @@
         <include>promises/README.md</include>
       </includes>
     </fileSet>
+    <fileSet>
+      <directory>../cli/target/lib/META-INF</directory>
+      <outputDirectory>lib/META-INF</outputDirectory>
+    </fileSet>
   </fileSets>
 
   <dependencySets>

@@ -31,6 +31,7 @@ class ArgumentTextTest {
         assumeTrue(Files.isExecutable(Path.of("/usr/bin/locale")));
         Path launcher = Files.copy(Path.of("../millrace"), dir.resolve("millrace"));
         Files.createFile(dir.resolve("millrace.jar"));
+        Files.createFile(dir.resolve(".build"));
         Path java = Files.createDirectory(dir.resolve("bin")).resolve("java");
         assertThat(Files.writeString(java, "#!/bin/sh\nlocale charmap 2>&1\n")
                         .toFile()

@@ -2,13 +2,20 @@ package dev.millrace.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.jar.Attributes;
 import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -33,29 +40,49 @@ class LauncherHeapTest {
     @ParameterizedTest
     @CsvSource({"64, 12", "256, 51", "512, 102", "1024, 256", "4096, 256"})
     void aOneCoreNodeKeepsMostOfItsHeapForOldObjects(int heapMib, long youngMib, @TempDir Path dir) throws IOException {
-        String directives = "one-core-compiler.json";
-        Files.copy(
-                Path.of("../deploy", directives),
-                Files.createDirectory(dir.resolve("deploy")).resolve(directives));
-
         String output = launch("-Xmx" + heapMib + "m -XX:-AlwaysPreTouch -XX:+PrintFlagsFinal", 1, dir);
 
-        assertThat(Pattern.compile(" MaxNewSize += (\\d+)").matcher(output).results())
-                .singleElement()
-                .extracting(flag -> Long.parseLong(flag.group(1)) >> 20)
-                .isEqualTo(youngMib);
+        assertThat(mibOf("MaxNewSize", output)).isEqualTo(youngMib);
     }
 
-    /** The launcher is run as in a release, with an empty jar and nowhere to keep an archive. Java only prints its flags. */
+    /** As in a service whose memory is limited below the root of its control groups, where only the JVM looks. */
+    @Test
+    void theFirstHeapKeepsToALimitThatOnlyJavaKnows(@TempDir Path dir) throws IOException {
+        String output = launch("-XX:+PrintFlagsFinal", 2, dir, Map.of("_JAVA_OPTIONS", "-XX:MaxRAM=1g"));
+
+        assertThat(mibOf("MaxHeapSize", output)).isEqualTo(512);
+    }
+
+    private static long mibOf(String flag, String output) {
+        Matcher size = Pattern.compile(" " + flag + " += (\\d+)").matcher(output);
+        assertThat(size.find()).as(output).isTrue();
+        return Long.parseLong(size.group(1)) >> 20;
+    }
+
     private static String launch(String options, int cores, Path dir) throws IOException {
+        return launch(options, cores, dir, Map.of());
+    }
+
+    /** The launcher is run as in a release, from a folder with a space and with nowhere to keep an archive. Java only prints its flags. */
+    private static String launch(String options, int cores, Path parent, Map<String, String> environment)
+            throws IOException {
+        Path dir = Files.createDirectory(parent.resolve("a release"));
         Path launcher = Files.copy(Path.of("../millrace"), dir.resolve("millrace"));
-        new JarOutputStream(Files.newOutputStream(dir.resolve("millrace.jar")), new Manifest()).close();
+        Files.createSymbolicLink(dir.resolve("deploy"), Path.of("../deploy").toAbsolutePath());
+        Manifest manifest = new Manifest();
+        manifest.getMainAttributes().put(Attributes.Name.MANIFEST_VERSION, "1.0");
+        manifest.getMainAttributes()
+                .put(
+                        Attributes.Name.CLASS_PATH,
+                        Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
+                                .map(entry -> Path.of(entry).toUri().toString())
+                                .collect(Collectors.joining(" ")));
+        new JarOutputStream(Files.newOutputStream(dir.resolve("millrace.jar")), manifest).close();
         Files.createFile(dir.resolve(".build"));
         ProcessBuilder command = new ProcessBuilder("sh", launcher.toString(), "node").redirectErrorStream(true);
+        command.environment().putAll(environment);
         command.environment().put("JAVA_HOME", System.getProperty("java.home"));
-        command.environment().put("MILLRACE_NODE_OPTS", options + " -version");
-        // This is what nproc then says.
-        command.environment().put("OMP_NUM_THREADS", Integer.toString(cores));
+        command.environment().put("MILLRACE_NODE_OPTS", options + " -XX:ActiveProcessorCount=" + cores + " -version");
 
         return new String(command.start().getInputStream().readAllBytes(), StandardCharsets.UTF_8);
     }

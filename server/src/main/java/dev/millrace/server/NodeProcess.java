@@ -5,6 +5,7 @@ import dev.millrace.cluster.NodeOptions;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.storage.NewerFormatException;
 import dev.millrace.records.MillraceException;
+import dev.millrace.server.runtime.Address;
 import dev.millrace.server.runtime.HeapFailures;
 import dev.millrace.server.runtime.MeasuredHeap;
 import dev.millrace.server.runtime.StartFailure;
@@ -12,6 +13,8 @@ import dev.millrace.server.security.Identity;
 import io.netty.util.ResourceLeakDetector;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
+import java.net.NetworkInterface;
+import java.net.SocketException;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -51,7 +54,7 @@ public final class NodeProcess {
     /** Returns once the node listens. It is not ready before it is warm. Its threads keep the process alive. Fails with {@link StartFailure}. */
     public static RunningNode start(NodeConfig config, CompletableFuture<Void> warm) {
         HeapFailures.watchNetty();
-        checkAddress(config);
+        InetAddress host = checkAddress(config);
         Identity identity = config.security() == null ? null : Identity.read(config.security(), config.address());
 
         Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> halt(failure));
@@ -68,9 +71,10 @@ public final class NodeProcess {
         var unused = running.node().thenAccept(node -> {
             Runtime.getRuntime().addShutdownHook(new Thread(() -> prepareToStop(running, node), "stop"));
             LOG.info(
-                    "Listening on {}://{}, with data in {}, {} cores and {} MiB",
+                    "Listening on {}://{}{}, with data in {}, {} cores and {} MiB",
                     identity == null ? "http" : "https",
                     config.address(),
+                    config.address().isNumeric() ? "" : " (" + host.getHostAddress() + ")",
                     config.dataDir(),
                     cores,
                     memoryBytes >> 20);
@@ -78,7 +82,8 @@ public final class NodeProcess {
         return running;
     }
 
-    static void checkAddress(NodeConfig config) {
+    /** Gives what the node will listen on. */
+    static InetAddress checkAddress(NodeConfig config) {
         InetAddress host = config.address().httpSocket().getAddress();
         if (host == null) {
             throw new StartFailure("cannot find the host " + config.address().host());
@@ -91,6 +96,27 @@ public final class NodeProcess {
             throw new StartFailure(config.address() + " is not a loopback address, and anyone who can reach it could"
                     + " read and change everything. Pass --insecure to accept that, or --security with a folder"
                     + " from 'millrace secure'");
+        }
+        if (host.isLoopbackAddress()) {
+            config.join().stream()
+                    .filter(NodeProcess::isOnAnotherHost)
+                    .findFirst()
+                    .ifPresent(other -> {
+                        throw new StartFailure(config.address() + " is the loopback address " + host.getHostAddress()
+                                + " here, so " + other
+                                + " could never reach it. Give an address that other hosts can reach,"
+                                + " or correct this host's name in /etc/hosts");
+                    });
+        }
+        return host;
+    }
+
+    private static boolean isOnAnotherHost(Address node) {
+        InetAddress host = node.httpSocket().getAddress();
+        try {
+            return host != null && !host.isLoopbackAddress() && NetworkInterface.getByInetAddress(host) == null;
+        } catch (SocketException e) {
+            throw new StartFailure("cannot list this host's addresses: " + e.getMessage());
         }
     }
 

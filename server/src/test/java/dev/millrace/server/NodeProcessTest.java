@@ -2,6 +2,7 @@ package dev.millrace.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.millrace.cluster.routing.Routers;
 import dev.millrace.server.runtime.Address;
@@ -63,6 +64,17 @@ class NodeProcessTest {
                     new NodeConfig(dataDir(), address, List.of(), null, Routers.DEFAULT, scratch, false));
             NodeProcess.checkAddress(new NodeConfig(dataDir(), address, List.of(), null, Routers.DEFAULT, null, true));
         });
+    }
+
+    /** Debian gives a host's own name a loopback address. The check opens nothing. */
+    @Test
+    void aNodeThatOtherHostsCouldNeverReachIsRefused() {
+        Address own = new Address("localhost", 7400);
+        List<Address> join = List.of(own, new Address("192.0.2.1", 7400));
+        NodeConfig config = new NodeConfig(dataDir(), own, join, null, Routers.DEFAULT, null, true);
+
+        assertThatThrownBy(() -> NodeProcess.checkAddress(config))
+                .hasMessageContainingAll("loopback", "192.0.2.1:7400 could never reach it");
     }
 
     /** Nothing is opened here either. */

@@ -1,15 +1,19 @@
 package dev.millrace.cli.local;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
 import dev.millrace.server.NodeProcess;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
- * The JVM flags for each node of a local cluster.
+ * The JVM flags of a node, or of the storm's driver. Those that depend on no size are in {@link JvmFiles}.
  *
  * @param leastMemoryBytes what a node needs merely to run
  * @param threads about how many a node has
@@ -18,26 +22,91 @@ record JvmProfile(List<String> flags, Map<String, String> environment, long leas
     /** Set by the launcher to the flag that gives Java a class-data archive, or an AOT cache, for these jars. */
     private static final String ARCHIVE_PROPERTY = "millrace.archiveFlag";
 
-    /** Set by the launcher to the flags that it gives a node of its own. */
-    private static final String SERVER_FLAGS_PROPERTY = "millrace.serverFlags";
-
-    /** Set by the launcher to a file that keeps the optimising compiler to the engine. */
-    private static final String DIRECTIVES_PROPERTY = "millrace.oneCoreDirectives";
-
     private static final long MIB = 1 << 20;
     private static final int FEW_NODES = 8;
     private static final long MOST_SMALL_START_MIB = 256;
     private static final long MOST_SMALL_YOUNG_MIB = 64;
+    private static final long START_MIB_A_CORE = 400;
     private static final long LEAST_LARGE_HEAP = 384 * MIB;
     private static final long MOST_HEAP = 8192 * MIB;
     private static final Pattern COLLECTOR = Pattern.compile("-XX:\\+Use\\w+GC");
+    private static final Pattern SIZES_THE_HEAP = Pattern.compile("^-Xm|^-XX:.*(RAM|HeapSize|NewSize)");
+
+    /** For the launcher. Given {@code node} or {@code driver} and then the user's flags, it prints ours, one on each line. */
+    public static void main(String[] arguments) throws IOException {
+        List<String> userFlags = new ArrayList<>(List.of(arguments).subList(1, arguments.length));
+        Stream.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS")
+                .forEach(name -> userFlags.addAll(
+                        List.of(System.getenv().getOrDefault(name, "").split("\\s+"))));
+        long heapBytes = Long.parseLong(ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+                .getVMOption("MaxHeapSize")
+                .getValue());
+        List<String> flags = arguments[0].equals("node")
+                ? alone(Machine.cores(null), heapBytes, Machine.freeBytes(), userFlags)
+                : driver();
+        System.out.println(String.join("\n", yieldCollector(flags, userFlags)));
+    }
+
+    /** For a node that has its host to itself, and a heap that may grow to this size. */
+    static List<String> alone(int cores, long heapBytes, long freeBytes, List<String> userFlags) {
+        List<String> flags = new ArrayList<>(List.of("-XX:MaxRAMPercentage=50"));
+        if (cores == 1) {
+            flags.add("-XX:+UseSerialGC");
+            flags.addAll(JvmFiles.forOneCore());
+            // This overrides the ratio, so on a small heap it would leave the old generation next to nothing.
+            if (heapBytes >= 1024 * MIB) {
+                flags.add("-XX:MaxNewSize=256m");
+            }
+            return flags;
+        }
+        flags.addAll(server(heapBytes));
+        // A heap that grows touches its new pages inside the collector's pauses. So it starts large, if memory is
+        // plentiful.
+        long startMib = Math.min(4 * START_MIB_A_CORE, Math.min(heapBytes / 3, freeBytes / 6) / MIB);
+        if (startMib >= START_MIB_A_CORE && userFlags.stream().noneMatch(SIZES_THE_HEAP.asPredicate())) {
+            // A core copies what survives of so much in a short pause.
+            flags.addAll(startingAt(startMib, Math.min(100L * cores, startMib / 4)));
+        }
+        return flags;
+    }
+
+    private static List<String> driver() {
+        List<String> flags = server(1024 * MIB);
+        flags.add("-XX:MaxRAMPercentage=25");
+        flags.addAll(startingAt(1024, 384));
+        return flags;
+    }
+
+    private static List<String> server(double heapBytes) {
+        List<String> flags = new ArrayList<>(List.of("-XX:+UseG1GC"));
+        flags.addAll(JvmFiles.forServers());
+        // The collector needs a few regions for itself. On a small heap, large ones would be more than the account
+        // leaves it.
+        if (heapBytes >= 256 * MIB) {
+            flags.add("-XX:G1HeapRegionSize=8m");
+        }
+        return flags;
+    }
+
+    private static List<String> startingAt(long heapMib, long youngMib) {
+        return List.of("-Xms" + heapMib + "m", "-Xmn" + youngMib + "m", "-D" + FirstHeap.IS_TOUCHED + "=true");
+    }
+
+    /** The JVM refuses two collectors. */
+    private static List<String> yieldCollector(List<String> flags, List<String> userFlags) {
+        List<String> left = new ArrayList<>(flags);
+        if (userFlags.stream().anyMatch(COLLECTOR.asMatchPredicate())) {
+            left.removeIf(COLLECTOR.asMatchPredicate());
+        }
+        return left;
+    }
 
     /** For nodes that share these cores and this memory. */
     static JvmProfile choose(int nodes, int cores, long memoryBytes, List<String> userFlags) {
         long heapBytes = Math.min(memoryBytes / 2 / nodes, MOST_HEAP);
         return (nodes > Math.max(FEW_NODES, cores) || heapBytes < LEAST_LARGE_HEAP
                         ? small(heapBytes)
-                        : large(heapBytes, nodes, cores))
+                        : large(heapBytes, nodes, cores, userFlags))
                 .with(userFlags);
     }
 
@@ -47,13 +116,11 @@ record JvmProfile(List<String> flags, Map<String, String> environment, long leas
         if (userFlags.stream().noneMatch(COLLECTOR.asMatchPredicate())) {
             flags.addAll(List.of("-XX:+UseSerialGC", "-XX:SurvivorRatio=3", "-XX:MaxTenuringThreshold=3"));
         }
-        String directives = System.getProperty(DIRECTIVES_PROPERTY);
-        if (directives != null) {
+        List<String> directives = JvmFiles.keepOptimiserToTheEngine();
+        if (!directives.isEmpty()) {
             // A core of its own must carry high rates too, so the engine does get the optimising compiler.
-            flags.addAll(List.of(
-                    "-XX:TieredStopAtLevel=4",
-                    "-XX:+UnlockDiagnosticVMOptions",
-                    "-XX:CompilerDirectivesFile=" + directives));
+            flags.add("-XX:TieredStopAtLevel=4");
+            flags.addAll(directives);
         }
         flags.addAll(userFlags);
         return flags;
@@ -65,10 +132,7 @@ record JvmProfile(List<String> flags, Map<String, String> environment, long leas
 
     /** The user's own flags go last, so that they win. */
     private JvmProfile with(List<String> userFlags) {
-        List<String> flags = new ArrayList<>(this.flags);
-        if (userFlags.stream().anyMatch(COLLECTOR.asMatchPredicate())) {
-            flags.removeIf(COLLECTOR.asMatchPredicate());
-        }
+        List<String> flags = yieldCollector(this.flags, userFlags);
         if (sizeOf("-Xms", flags) > sizeOf("-Xmx", userFlags)) {
             // The JVM would refuse to start.
             flags.removeIf(
@@ -119,18 +183,14 @@ record JvmProfile(List<String> flags, Map<String, String> environment, long leas
     }
 
     /** A node that counted on all the cores would start more collector and folding threads than could ever run. */
-    private static JvmProfile large(long heapBytes, int nodes, int cores) {
+    private static JvmProfile large(long heapBytes, int nodes, int cores, List<String> userFlags) {
         boolean crowded = nodes >= cores;
         int share = crowded ? 1 : Math.min(cores, 1 + (cores + nodes - 1) / nodes);
-        long startMib = Math.min(heapBytes / MIB, 400L * Math.min(Math.max(share, 2), 4));
-        List<String> flags = new ArrayList<>(List.of(
-                System.getProperty(SERVER_FLAGS_PROPERTY, "-XX:+UseG1GC").split(" ")));
-        flags.addAll(List.of(
-                "-XX:ActiveProcessorCount=" + share,
-                "-Xms" + startMib + "m",
-                "-Xmn" + startMib / 4 + "m",
-                "-D" + FirstHeap.IS_TOUCHED + "=true",
-                "-Xmx" + heapBytes / MIB + "m"));
+        long startMib = Math.min(heapBytes / MIB, START_MIB_A_CORE * Math.min(Math.max(share, 2), 4));
+        List<String> flags = server(sizeOf("(?:-Xmx|-XX:MaxHeapSize=)", userFlags));
+        flags.add("-XX:ActiveProcessorCount=" + share);
+        flags.addAll(startingAt(startMib, startMib / 4));
+        flags.add("-Xmx" + heapBytes / MIB + "m");
         if (crowded) {
             // With a core each at most, the optimising compiler would take half the machine for minutes.
             flags.add("-XX:TieredStopAtLevel=1");

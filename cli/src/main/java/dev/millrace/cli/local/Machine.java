@@ -40,6 +40,11 @@ public final class Machine {
         return ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getTotalMemorySize();
     }
 
+    static long freeBytes() throws IOException {
+        long availableKib = number("/proc/meminfo", "MemAvailable:\\s+(\\d+)").orElse(Long.MAX_VALUE);
+        return Math.min(memoryBytes() >> 10, availableKib) << 10;
+    }
+
     /** How many cores a list such as {@code 0-3,8} names, or for null, how many this process has. */
     static int cores(@Nullable String cpus) {
         return cpus == null
@@ -73,11 +78,8 @@ public final class Machine {
     }
 
     static void checkRoomFor(int nodes, JvmProfile profile) throws IOException {
-
         long neededMib = (nodes * profile.leastMemoryBytes()) >> 20;
-        long freeMib = Math.min(
-                memoryBytes() >> 20,
-                number("/proc/meminfo", "MemAvailable:\\s+(\\d+)").orElse(Long.MAX_VALUE) >> 10);
+        long freeMib = freeBytes() >> 20;
         if (neededMib > freeMib) {
             throw new CommandFailure(
                     nodes + " more nodes need " + neededMib + " MiB of memory, and " + freeMib + " MiB is free");

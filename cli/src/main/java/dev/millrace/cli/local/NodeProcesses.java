@@ -59,6 +59,7 @@ final class NodeProcesses {
         }
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(List.of(folderMark, "-Dmillrace.node=" + id));
+        command.add("-Djava.library.path=" + System.getProperty("java.library.path"));
         command.addAll(profile.flags());
         command.addAll(List.of("-cp", absoluteClassPath(), NodeMain.class.getName()));
         command.addAll(config.toArguments());

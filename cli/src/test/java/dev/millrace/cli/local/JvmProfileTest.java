@@ -47,6 +47,13 @@ class JvmProfileTest {
     }
 
     @Test
+    void aNodeAloneStartsOnAThirdOfItsHeapAtMost() {
+        assertThat(JvmProfile.alone(8, 32 * GIB, 60 * GIB, List.of())).contains("-Xms1600m", "-Xmn400m");
+        assertThat(JvmProfile.alone(2, 3 * GIB, 60 * GIB, List.of())).contains("-Xms1024m", "-Xmn200m");
+        assertThat(JvmProfile.alone(2, GIB / 2, 60 * GIB, List.of())).noneMatch(flag -> flag.startsWith("-Xms"));
+    }
+
+    @Test
     void refusesMoreNodesThanTheMachineHolds() {
         JvmProfile profile = JvmProfile.choose(1000, 2, GIB, List.of());
         assertThatThrownBy(() -> Machine.checkRoomFor(10_000_000, profile)).hasMessageContaining("MiB of memory");

@@ -20,7 +20,7 @@ final class LateFinalizeTest {
     private final Machine third;
 
     LateFinalizeTest() throws IOException {
-        DiskArchive.read(Path.of("src/test/resources/kept/0.4.0/disks.zip"), world);
+        DiskArchive.read(Path.of("src/test/resources/kept/0.5.0/disks.zip"), world);
         site = new Site(world, Story.STOP_SECOND + 2);
         String leader = site.await(site.as(Site.ADMIN).status()).leader();
         List<Machine> machines = world.machines();
@@ -46,7 +46,7 @@ final class LateFinalizeTest {
         third.resume();
 
         assertThat(reply).isCompletedExceptionally();
-        assertStaysAtLevelSevenUntilAskedAgain();
+        assertStaysAtLevelEightUntilAskedAgain();
     }
 
     @Test
@@ -61,15 +61,15 @@ final class LateFinalizeTest {
         world.network().setSlowLinks((from, to) -> false, 0);
 
         assertThat(reply).isCompletedExceptionally();
-        assertStaysAtLevelSevenUntilAskedAgain();
+        assertStaysAtLevelEightUntilAskedAgain();
     }
 
-    private void assertStaysAtLevelSevenUntilAskedAgain() {
+    private void assertStaysAtLevelEightUntilAskedAgain() {
         asked.setBackgroundWaitMicros(0);
         world.runFor(20_000);
-        assertThat(site.await(site.as(Site.ADMIN).upgradeStatus()).level()).isEqualTo(7);
+        assertThat(site.await(site.as(Site.ADMIN).upgradeStatus()).level()).isEqualTo(8);
         site.await(site.as(Site.ADMIN).finalizeUpgrade());
         world.runFor(1000);
-        assertThat(site.await(site.as(Site.ADMIN).upgradeStatus()).level()).isEqualTo(8);
+        assertThat(site.await(site.as(Site.ADMIN).upgradeStatus()).level()).isEqualTo(9);
     }
 }
