@@ -17,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Execution(ExecutionMode.CONCURRENT)
 class SimulationTest {
     static LongStream quickSet() {
         return LongStream.concat(
@@ -30,7 +31,6 @@ class SimulationTest {
                         .flatMap(first -> LongStream.range(first, first + 10)));
     }
 
-    @Execution(ExecutionMode.CONCURRENT)
     @ParameterizedTest(name = "simulator/run {0} --trace")
     @MethodSource("quickSet")
     void keepsEveryPromise(long seed) {
@@ -39,7 +39,6 @@ class SimulationTest {
         assertThat(summary.acknowledged()).isPositive();
     }
 
-    @Execution(ExecutionMode.CONCURRENT)
     @ParameterizedTest(name = "simulator/run {0} --healthy --trace")
     @ValueSource(longs = {1, 2, 3, 4})
     void aHealthyRunHasNoMarkOrNotice(long seed) {
@@ -75,7 +74,6 @@ class SimulationTest {
     }
 
     /** These seeds draw nodes that plan on under 16 MB. */
-    @Execution(ExecutionMode.CONCURRENT)
     @ParameterizedTest
     @ValueSource(longs = {3003, 3039, 3050, 3053, 3066})
     void forksArePromptWithLittleMemoryForLivePartials(long seed) {
@@ -94,7 +92,6 @@ class SimulationTest {
         assertThat(Simulation.run(502, line -> {}).acknowledged()).isPositive();
     }
 
-    @Execution(ExecutionMode.CONCURRENT)
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
     void aSeedReplaysEventForEvent(long seed) {
@@ -107,7 +104,6 @@ class SimulationTest {
 
     /** This seed draws nodes that plan on 633 kB, and kills one of three. */
     @Test
-    @Execution(ExecutionMode.CONCURRENT)
     @KnownBug(value = "K60", shows = "BarelyFlinches", race = true)
     void aLoneCrashHoldsNoWindowForASecondOnATinyHeap() {
         Simulation.run(1700004, line -> {});
@@ -115,14 +111,12 @@ class SimulationTest {
 
     /** This seed draws a share for folds that is smaller than one graph's scratch space. */
     @Test
-    @Execution(ExecutionMode.CONCURRENT)
     @KnownBug(value = "K29", shows = "bytes of FOLDS", race = true)
     void foldsKeepToTheirShareOfATinyMemory() {
         Simulation.runWithout(Set.of(Allowance.UNCOUNTED_STEPS), 482, line -> {});
     }
 
     @Test
-    @Execution(ExecutionMode.CONCURRENT)
     @KnownBug(value = "K29", shows = "no node has room for its state", race = true)
     void aQueryThatKeepsItsValuesIsNotStoppedOnATinyHeap() {
         Simulation.runWithout(Set.of(Allowance.NO_KEPT_VALUES), 1523, line -> {});
