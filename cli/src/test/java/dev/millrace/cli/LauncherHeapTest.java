@@ -15,6 +15,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -68,7 +69,7 @@ class LauncherHeapTest {
             throws IOException {
         Path dir = Files.createDirectory(parent.resolve("a release"));
         Path launcher = Files.copy(Path.of("../millrace"), dir.resolve("millrace"));
-        Files.createSymbolicLink(dir.resolve("deploy"), Path.of("../deploy").toAbsolutePath());
+        PathUtils.copyDirectory(Path.of("../deploy"), Files.createDirectory(dir.resolve("deploy")));
         Manifest manifest = new Manifest();
         manifest.getMainAttributes().put(Attributes.Name.MANIFEST_VERSION, "1.0");
         manifest.getMainAttributes()

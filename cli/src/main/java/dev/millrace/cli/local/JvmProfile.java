@@ -59,7 +59,7 @@ record JvmProfile(List<String> flags, Map<String, String> environment, long leas
             }
             return flags;
         }
-        flags.addAll(server(heapBytes));
+        flags.addAll(server((double) heapBytes));
         // A heap that grows touches its new pages inside the collector's pauses. So it starts large, if memory is
         // plentiful.
         long startMib = Math.min(4 * START_MIB_A_CORE, Math.min(heapBytes / 3, freeBytes / 6) / MIB);
