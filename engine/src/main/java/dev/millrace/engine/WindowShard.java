@@ -1,5 +1,6 @@
 package dev.millrace.engine;
 
+import java.util.function.IntPredicate;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Holds;
@@ -123,6 +124,9 @@ public interface WindowShard {
      * a value that answers for every instant from the last advance through that time.
      */
     void useTable(FollowedTable table);
+
+    /** Forgets what it has been told of the time of all other streams. It has no query on those. */
+    void keepStreams(IntPredicate streamIds);
 
     /** Takes in what a partial has for its queries and keys. Every earlier epoch with records has been advanced past. */
     void merge(long epochEnd, Bytes partial);

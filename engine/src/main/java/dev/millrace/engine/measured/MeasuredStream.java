@@ -278,14 +278,10 @@ final class MeasuredStream {
         return placed.windowCount() > 0;
     }
 
-    /** Its windows, and those of another block. */
-    ResultBlock takeWindowsWith(ResultBlock others) {
-        if (!hasWindows()) {
-            return others;
-        }
-        ResultBlock all = placed.addAfter(others, Long.MIN_VALUE).build();
+    ResultBlock takeWindows() {
+        ResultBlock own = placed.build();
         placed = new BlockBuilder();
-        return all;
+        return own;
     }
 
     boolean isEmpty() {

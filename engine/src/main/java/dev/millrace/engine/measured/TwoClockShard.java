@@ -1,5 +1,9 @@
 package dev.millrace.engine.measured;
 
+import dev.millrace.engine.BlockBuilder;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.function.IntPredicate;
 import dev.millrace.engine.FoldCost;
 import dev.millrace.engine.FollowedTable;
 import dev.millrace.engine.KeyRange;
@@ -87,6 +91,10 @@ public final class TwoClockShard implements WindowShard {
     private final List<QueryStop> endedStops = new ArrayList<>();
 
     private final List<Outgrowth> outgrown = new ArrayList<>();
+
+    /** The runs for which the partial in hand has had entries. */
+    private final Set<MeasuredStream> fed = new LinkedHashSet<>();
+
     private final Queue<Order> orders = new ArrayDeque<>();
     private final Twins twins = new Twins(this::readersWith, rules);
     private long measuredThrough = Long.MIN_VALUE;
@@ -254,6 +262,12 @@ public final class TwoClockShard implements WindowShard {
     }
 
     @Override
+    public void keepStreams(IntPredicate streamIds) {
+        onArrival.keepStreams(streamIds);
+        holdsByStream.keySet().removeIf(streamId -> !streamIds.test(streamId));
+    }
+
+    @Override
     public void merge(long epochEnd, Bytes partial) {
         twins.closeThrough(lane.epochStart(epochEnd - 1));
         mergedEpochEnd = epochEnd;
@@ -262,7 +276,8 @@ public final class TwoClockShard implements WindowShard {
             advanceMeasured(lane.epochStart(epochEnd - 1));
         }
         onArrival.merge(epochEnd, partial);
-        streams.values().forEach(MeasuredStream::mergeTaken);
+        fed.forEach(MeasuredStream::mergeTaken);
+        fed.clear();
     }
 
     @Override
@@ -279,15 +294,30 @@ public final class TwoClockShard implements WindowShard {
         onArrival.advanceTo(time);
         advanceMeasured(time);
         room.clearOutput();
-        ResultBlock block = onArrival.takeWindows();
+        List<ResultBlock> blocks = new ArrayList<>(List.of(onArrival.takeWindows()));
         for (MeasuredStream stream : streams.values()) {
-            block = stream.takeWindowsWith(block);
+            if (stream.hasWindows()) {
+                blocks.add(stream.takeWindows());
+            }
             if (stream.isEmpty()) {
                 endedStops.addAll(stream.stops());
             }
         }
         streams.values().removeIf(MeasuredStream::isEmpty);
-        return twins.takeWindowsWith(block);
+        return twins.takeWindowsWith(inOne(blocks));
+    }
+
+    /** The last come first. */
+    private static ResultBlock inOne(List<ResultBlock> blocks) {
+        blocks.removeIf(block -> block.windowCount() == 0);
+        if (blocks.size() <= 1) {
+            return blocks.isEmpty() ? ResultBlock.EMPTY : blocks.get(0);
+        }
+        BlockBuilder all = new BlockBuilder();
+        for (int at = blocks.size() - 1; at >= 0; at--) {
+            all.addAfter(blocks.get(at), Long.MIN_VALUE);
+        }
+        return all.build();
     }
 
     @Override
@@ -441,6 +471,7 @@ public final class TwoClockShard implements WindowShard {
         MeasuredStream stream = streamsByQuery.get(entry.queryId());
         if (stream != null) {
             stream.take(mergedEpochEnd, entry);
+            fed.add(stream);
         } else if (Twin.isTwin(entry.queryId()) && scope.keys().isFirst()) {
             twins.merge(mergedEpochEnd, LateEntry.of(entry));
         }

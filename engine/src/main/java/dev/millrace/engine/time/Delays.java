@@ -1,5 +1,6 @@
 package dev.millrace.engine.time;
 
+import java.util.function.IntPredicate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,11 @@ public final class Delays {
         own.passTime(closedThrough);
         own.add(span);
         lastEnd = Math.max(lastEnd, span.to());
+    }
+
+    /** Forgets those of all other streams. */
+    public void keep(IntPredicate streamIds) {
+        byStream.keySet().removeIf(streamId -> !streamIds.test(streamId));
     }
 
     /** Cheap. If not, no stream has a delay that overlaps a window with this start. */

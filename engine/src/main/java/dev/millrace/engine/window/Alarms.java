@@ -1,5 +1,6 @@
 package dev.millrace.engine.window;
 
+import java.util.function.IntPredicate;
 import dev.millrace.engine.FollowedTable;
 import dev.millrace.engine.KeyRange;
 import dev.millrace.engine.Lookup;
@@ -245,6 +246,10 @@ final class Alarms {
         if (results.rules.appliesToRecord(Edition.EIGHTH, accepted.to())) {
             clocks.of(streamId).moves().losses.add(accepted);
         }
+    }
+
+    void keepStreams(IntPredicate streamIds) {
+        clocks.keep(streamIds);
     }
 
     /** Follows a new gap or delay. */

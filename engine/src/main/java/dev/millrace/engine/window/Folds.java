@@ -27,11 +27,12 @@ final class Folds {
     private final Room room;
     private final Map<FoldIdentity, FoldState> byIdentity = new Object2ObjectLinkedOpenHashMap<>();
     private final Interner<WindowGrid, WindowGrid> grids = new Interner<>();
-    private final Projections projections = new Projections();
+    private final Projections projections;
 
-    Folds(Results results) {
+    Folds(Results results, ShardScratch scratch) {
+        projections = new Projections(scratch.columns);
         room = results.room;
-        commons = new PaneCommons(results);
+        commons = new PaneCommons(results, scratch);
     }
 
     Collection<FoldState> all() {

@@ -13,7 +13,7 @@ import java.util.Set;
 /** What all the windowed folds of one shard share. */
 final class PaneCommons {
     final GroupScratch scratch;
-    final BodyMerger merger = new BodyMerger();
+    final BodyMerger merger;
     final SharedPanes shared;
     final WindowWriter writer;
     final Interner<Set<WindowGrid>, Grids> grids = new Interner<>();
@@ -32,12 +32,13 @@ final class PaneCommons {
     /** How many panes a fold with none can make before it may be past a fixed limit. */
     final int fullHeadroom;
 
-    PaneCommons(Results results) {
-        scratch = new GroupScratch(results.room::mostScratchBytes);
+    PaneCommons(Results results, ShardScratch all) {
+        scratch = all.groups;
+        merger = all.merger;
         shared = new SharedPanes(scratch, results.room::addState);
         this.results = results;
         places.defaultReturnValue(SharedPanes.NOWHERE);
-        writer = new WindowWriter(results);
+        writer = new WindowWriter(results, all);
         fullHeadroom = Math.min(results.limits.groups(), results.limits.groupSlides());
     }
 

@@ -6,10 +6,14 @@ import it.unimi.dsi.fastutil.longs.LongList;
 
 /** Lets a shard's queries share whatever is equal in how they make rows, which then stays in the cache. */
 final class Projections {
-    private final GroupColumns columns = new GroupColumns();
+    private final GroupColumns columns;
     private final Interner<GroupRows.Shape, GroupRows> groupRows = new Interner<>();
     private final Interner<Rollup.Shape, Rollup> rollups = new Interner<>();
     private final Interner<Projection.Shape, Projection> projections = new Interner<>();
+
+    Projections(GroupColumns columns) {
+        this.columns = columns;
+    }
 
     /** Adds the query's {@link StandingQuery#bounds} to the list. Follow it with one {@link #release}. */
     Projection share(QueryPlan.Windowed plan, FoldShape fold, LongList bounds) {

@@ -1,5 +1,6 @@
 package dev.millrace.engine.window;
 
+import java.util.function.IntPredicate;
 import dev.millrace.engine.FoldCost;
 import dev.millrace.engine.FollowedTable;
 import dev.millrace.engine.KeyRange;
@@ -70,7 +71,7 @@ public final class Shard {
         keys = scope.keys();
         room = scope.room();
         results = new Results(scope.limits(), room);
-        folds = new Folds(results);
+        folds = new Folds(results, scope.scratch());
         queries = folds.queries;
         merging = new Merging(folds, results, keys);
     }
@@ -236,6 +237,11 @@ public final class Shard {
 
     public void useTable(FollowedTable table) {
         results.alarms.useTable(table);
+    }
+
+    public void keepStreams(IntPredicate streamIds) {
+        results.delays.keep(streamIds);
+        results.alarms.keepStreams(streamIds);
     }
 
     public void merge(long epochEnd, Bytes partial) {

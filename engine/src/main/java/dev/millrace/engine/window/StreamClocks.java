@@ -1,5 +1,7 @@
 package dev.millrace.engine.window;
 
+import java.util.function.IntPredicate;
+import java.util.Optional;
 import dev.millrace.engine.alarm.WatermarkMoves;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Holds;
@@ -27,7 +29,12 @@ final class StreamClocks {
     }
 
     void remove(StandingAlarm alarm) {
-        byStream.values().forEach(clock -> clock.alarms.remove(alarm));
+        Optional.ofNullable(byStream.get(alarm.streamId)).ifPresent(clock -> clock.alarms.remove(alarm));
+    }
+
+    /** Forgets the clocks of all other streams. */
+    void keep(IntPredicate streamIds) {
+        byStream.keySet().removeIf(streamId -> !streamIds.test(streamId));
     }
 
     boolean hasMovedBy(long time) {

@@ -24,14 +24,17 @@ final class WindowWriter {
     private final StrictEvaluator evaluator;
     private boolean hasLargeScratch;
 
-    private final int[] everyRow = IntStream.range(0, GroupRows.CAPACITY).toArray();
-    private final int[] passed = new int[GroupRows.CAPACITY];
-    private final GroupBlock block = new GroupBlock();
+    private final int[] everyRow;
+    private final int[] passed;
+    private final GroupBlock block;
 
     /** How many aggregates of the window in hand overflowed. */
     private long overflows;
 
-    WindowWriter(Results results) {
+    WindowWriter(Results results, ShardScratch scratch) {
+        everyRow = scratch.everyRow;
+        passed = scratch.passed;
+        block = scratch.block;
         this.results = results;
         work = results.room.work();
         effort = work.effort;

@@ -62,7 +62,7 @@ final class PastTicks {
     }
 
     /** The first windows begin before their queries do, and are marked for what happened in that part too. */
-    void markEarlierStalls(Tick tick, boolean isBeforeEdge) {
+    void markEarlierStalls(Tick tick, List<Change> changes, boolean isBeforeEdge) {
         if (tick.index() == backfill.firstTick()) {
             view.shortfalls().delays().getOrDefault(backfill.streamId(), List.of()).stream()
                     .filter(span -> span.from() < Math.min(tick.time(), firstStart))
@@ -70,7 +70,7 @@ final class PastTicks {
                     .map(span -> new Gap(span.from(), Math.min(span.to(), Math.min(tick.time(), firstStart))))
                     .ifPresent(span -> windows.markDelay(new Change.RowsDelayed(backfill.streamId(), span)));
         }
-        for (Change change : isBeforeEdge ? tick.changes() : List.<Change>of()) {
+        for (Change change : isBeforeEdge ? changes : List.<Change>of()) {
             if (change instanceof Change.TimeSkipped skipped) {
                 windows.gap(skipped.gap());
             } else if (change instanceof Change.TimeBent bent) {

@@ -26,7 +26,7 @@ record ShardContext(
         Ticks ticks,
         Starts starts,
         PeerHealth health,
-        TickHistory history,
+        SharedTicks sharedTicks,
         BatchSource batches,
         TableHost tables,
         CheckpointTransfer transfer,

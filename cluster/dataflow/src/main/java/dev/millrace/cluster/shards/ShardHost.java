@@ -121,7 +121,7 @@ public final class ShardHost implements Ticks.Listener {
                 ticks,
                 starts,
                 messenger.health(),
-                log.history(),
+                new SharedTicks(ticks, log.history(), memory.share(MemoryUse.TICKS)),
                 log.batches(),
                 tables,
                 transfer,
@@ -196,6 +196,7 @@ public final class ShardHost implements Ticks.Listener {
 
     private void followView() {
         hasSkipped = false;
+        context.sharedTicks().forgetOld();
         Member self = ticks.self();
         if (self != null && layoutVersion != ticks.view().layoutVersion()) {
             followPlacement(self);

@@ -367,7 +367,9 @@ final class ShardRun {
         epoch.lost().forEach(windows::markLoss);
         Gap missingLog = epoch.missingLog();
         if (missingLog != null) {
-            ticks.view().catalog().streams().forEach(stream -> windows.markLoss(stream.id(), missingLog));
+            reader.streams().forEach(streamId -> windows.markLoss(streamId, missingLog));
+            // The first windows of a later query, on any stream, may reach back to it.
+            windows.markWindows(missingLog);
         }
     }
 
@@ -435,6 +437,7 @@ final class ShardRun {
             Invariants.check(mergedThrough <= time, "a checkpoint has no record that is later than itself");
             checkpoints.onTaken(pacedAt(time));
             checkpointTickIndex = reader.firstOpenTickIndex();
+            reader.streams().dropEnded(advancedTo);
         }
         long from = advancedTo;
         advancedTo = time;

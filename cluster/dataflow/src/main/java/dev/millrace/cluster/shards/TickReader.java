@@ -1,5 +1,8 @@
 package dev.millrace.cluster.shards;
 
+import dev.millrace.cluster.runtime.Loop;
+import dev.millrace.cluster.view.ClusterView;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import dev.millrace.cluster.coverage.BatchRef;
 import dev.millrace.cluster.log.history.TickHistory;
 import dev.millrace.cluster.ticks.Ticks;
@@ -34,7 +37,9 @@ final class TickReader {
 
     private final ShardId shard;
     private final Ticks ticks;
-    private final TickHistory history;
+    private final Loop loop;
+    private final SharedTicks source;
+    private final FollowedStreams streams;
     private final Inbox inbox;
     private final Windows windows;
     private final Departures departures;
@@ -45,7 +50,7 @@ final class TickReader {
     private final @Nullable PastTicks past;
 
     private final Set<Edition> editions;
-    private final Runnable onHistoryRead;
+    private final Runnable resume;
     /** The times of the ticks that have been read and are later than {@code advancedTo}. */
     private final Deque<Long> openTickTimes = new ArrayDeque<>();
 
@@ -61,6 +66,7 @@ final class TickReader {
     private boolean awaitsSeal;
 
     private boolean readingHistory;
+    private boolean isGivingWay;
     private boolean awaitsTable;
     private long advancedTo;
     private boolean stopped;
@@ -73,14 +79,15 @@ final class TickReader {
             Inbox inbox,
             Windows windows,
             Departures departures,
-            Runnable onHistoryRead) {
+            Runnable resume) {
         this.shard = shard;
         this.inbox = inbox;
         this.windows = windows;
         this.departures = departures;
-        this.onHistoryRead = onHistoryRead;
+        this.resume = resume;
         ticks = context.ticks();
-        history = context.history();
+        loop = context.environment().loop();
+        source = context.sharedTicks();
         tables = new ExpectedTables(shard, ticks.view(), context.tables());
         map = ticks.view().shardMap();
         fork = map.fork(shard);
@@ -92,14 +99,10 @@ final class TickReader {
         editions = editionStarts.keySet();
         Backfill backfill = ticks.view().backfills().of(shard);
         past = backfill == null ? null : new PastTicks(shard, backfill, start.time(), ticks.view(), windows);
-        for (StreamInfo stream : ticks.view().catalog().streams()) {
-            ticks.view().spells(stream.id()).holds().all().stream()
-                    .filter(hold -> hold.until() >= start.time())
-                    .forEach(hold -> windows.hold(stream.id(), hold));
-            ticks.view().spells(stream.id()).markedTimers().forEach(spell -> windows.markTimers(stream.id(), spell));
-        }
+        streams = new FollowedStreams(shard, ticks.view(), windows, start.time());
         for (QueryInfo query : map.queriesByStartOf(shard)) {
-            if (query.registration().startsAt() <= start.time() && start.time() < namedUntil(query)) {
+            if (query.registration().startsAt() <= start.time() && start.time() < namedUntil(shard, query, ticks.view())) {
+                streams.follow(query.registration().streamId(), start.time());
                 add(query, ticks.view().catalog().replacedRules().asOf(query.registration(), start.time()));
                 tables.add(
                         query.registration(),
@@ -109,6 +112,10 @@ final class TickReader {
         ticks.view().catalog().stops().stream()
                 .filter(stop -> isOurs(stop.queryId(), stop.shard()) && stop.time() <= start.time())
                 .forEach(windows::stop);
+    }
+
+    FollowedStreams streams() {
+        return streams;
     }
 
     long nextTickIndex() {
@@ -162,17 +169,32 @@ final class TickReader {
     }
 
     void readOn() {
-        while (nextTickIndex <= ticks.view().tickIndex() && openTickTimes.size() < MOST_TICKS_AHEAD) {
-            Tick tick = ticks.recent(nextTickIndex);
+        while (nextTickIndex <= ticks.view().tickIndex()
+                && !isGivingWay
+                && openTickTimes.size() < MOST_TICKS_AHEAD
+                && windows.hasRoomForChanges()) {
+            boolean isFirstReader = !source.hasIndexed(nextTickIndex);
+            IndexedTick tick = source.recent(nextTickIndex);
             if (tick == null) {
                 readHistory();
                 return;
             }
-            if (!hasTablesFor(tick)) {
+            if (!readIfTablesAreReady(tick)) {
                 return;
             }
-            read(tick);
+            if (isFirstReader && tick.isLarge()) {
+                letOthersRead();
+            }
         }
+    }
+
+    /** Were it to run ahead, each shard would decode the same ticks again. */
+    private void letOthersRead() {
+        isGivingWay = true;
+        loop.execute(() -> {
+            isGivingWay = false;
+            resume.run();
+        });
     }
 
     private void readHistory() {
@@ -180,31 +202,36 @@ final class TickReader {
             return;
         }
         readingHistory = true;
-        history.read(nextTickIndex, old -> {
+        source.read(nextTickIndex, old -> {
             readingHistory = false;
-            for (Tick tick : old) {
+            for (IndexedTick tick : old) {
                 if (!stopped
-                        && tick.index() == nextTickIndex
+                        && tick.tick().index() == nextTickIndex
                         && (openTickTimes.size() < MOST_TICKS_AHEAD || inbox.mayReadAhead())
-                        && tick.index() <= ticks.view().tickIndex()
-                        && hasTablesFor(tick)) {
-                    read(tick);
+                        && nextTickIndex <= ticks.view().tickIndex()
+                        && windows.hasRoomForChanges()) {
+                    readIfTablesAreReady(tick);
                 }
             }
             if (!old.isEmpty() && !awaitsTable) {
-                onHistoryRead.run();
+                resume.run();
             }
         });
     }
 
-    private boolean hasTablesFor(Tick tick) {
+    private boolean readIfTablesAreReady(IndexedTick indexed) {
+        Tick tick = indexed.tick();
         startBackfilled(tick.time());
-        for (Change change : tick.changes()) {
+        for (Change change : indexed.changesFor(IntSet.of())) {
             if (change instanceof Change.QueryCreated created && startsHere(created.query(), tick)) {
                 tables.add(created.query().registration(), tick.index());
+                streams.follow(created.query().registration().streamId(), advancedTo);
             }
         }
         awaitsTable = !tables.areReady(advancedTo, tick.index());
+        if (!awaitsTable) {
+            read(tick, streams.changesIn(indexed));
+        }
         return !awaitsTable;
     }
 
@@ -223,9 +250,9 @@ final class TickReader {
         }
     }
 
-    private void read(Tick tick) {
+    private void read(Tick tick, List<Change> changes) {
         if (past != null) {
-            past.markEarlierStalls(tick, tick.time() <= readThrough);
+            past.markEarlierStalls(tick, changes, tick.time() <= readThrough);
             if (tick.time() <= readThrough) {
                 nextTickIndex++;
                 return;
@@ -240,7 +267,7 @@ final class TickReader {
         }
         List<Long> ended = new ArrayList<>(0);
         long sealed = tick.time();
-        for (Change change : tick.changes()) {
+        for (Change change : changes) {
             if (change instanceof Change.QueryCreated created && startsHere(created.query(), tick)) {
                 add(created.query(), created.query().registration());
                 departures.check(created.query().id());
@@ -293,6 +320,8 @@ final class TickReader {
                 windows.markTimers(marked.streamId(), marked.spell());
             } else if (change instanceof Change.WindowsLost lost) {
                 windows.markOpenWindowsLost(lost);
+            } else if (change instanceof Change.StreamRecalled recalled && isFollowedIn(recalled, tick)) {
+                recall(recalled);
             }
         }
         tables.supply(advancedTo, tick.index(), windows::useTable);
@@ -301,6 +330,20 @@ final class TickReader {
         readThrough = tick.time();
         sealedThrough = Math.max(sealedThrough, awaitsSeal ? sealed : tick.time());
         openTickTimes.add(tick.time());
+    }
+
+    /** A backfill's queries start before the ticks that created others, and know of all that those recall. */
+    private boolean isFollowedIn(Change.StreamRecalled recalled, Tick tick) {
+        return streams.has(recalled.streamId()) && (past == null || tick.index() > past.createdByTick());
+    }
+
+    /** To windows that have followed the stream all along, it is no news. */
+    private void recall(Change.StreamRecalled recalled) {
+        Optional.ofNullable(recalled.lastDelay())
+                .ifPresent(span -> windows.markDelay(new Change.RowsDelayed(recalled.streamId(), span)));
+        if (!shard.lane().hasWindows() && followsMoves(recalled.streamId())) {
+            Optional.ofNullable(recalled.lastMove()).ifPresent(windows::moveWatermark);
+        }
     }
 
     private boolean timesArrivals(Change.RuleReplaced rule) {
@@ -343,8 +386,8 @@ final class TickReader {
     }
 
     /** A folder that has yet to hear of a departure goes on naming the query in its partials. */
-    private long namedUntil(QueryInfo query) {
-        Fork next = map.departure(shard, query.id());
-        return Math.min(ticks.view().catalog().worksUntil(query), next == null ? Long.MAX_VALUE : next.splitAt());
+    static long namedUntil(ShardId shard, QueryInfo query, ClusterView view) {
+        Fork next = view.shardMap().departure(shard, query.id());
+        return Math.min(view.catalog().worksUntil(query), next == null ? Long.MAX_VALUE : next.splitAt());
     }
 }

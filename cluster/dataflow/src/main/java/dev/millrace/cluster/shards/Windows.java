@@ -1,5 +1,7 @@
 package dev.millrace.cluster.shards;
 
+import java.util.function.IntPredicate;
+import java.util.concurrent.atomic.AtomicInteger;
 import dev.millrace.cluster.coverage.BatchRef;
 import dev.millrace.cluster.delivery.ShardResults;
 import dev.millrace.cluster.results.Spill;
@@ -52,6 +54,7 @@ final class Windows {
     static final long STATE_ADDED_BY_A_CLOSE = 2;
 
     private static final int MOST_QUEUED_ADVANCES = 4;
+    private static final int MOST_QUEUED_STEPS = 4096;
     private static final int PARTS_OF_A_FAILED_FOLD = 8;
 
     /** A few dozen rows. */
@@ -113,6 +116,9 @@ final class Windows {
     private final AtomicLong growingBytes;
     private final AtomicLong mergingBytes = new AtomicLong();
 
+    /** Those that have been handed over and not yet run. */
+    private final AtomicInteger queuedSteps = new AtomicInteger();
+
     /** The queue's own, as is the next. */
     private final MemoryAccount.Share.Holding state;
 
@@ -135,6 +141,7 @@ final class Windows {
     private long reportedThrough;
     private long preparedFor;
     private boolean wasBusy;
+    private boolean awaitsSteps;
 
     private @Nullable QueryTally tally;
     private Advanced latest = new Advanced(ResultBlock.EMPTY, null, 0, 0, List.of(), List.of(), Map.of(), List.of());
@@ -275,6 +282,10 @@ final class Windows {
         step(() -> shard.useTable(table));
     }
 
+    void keepStreams(IntPredicate streamIds) {
+        step(() -> shard.keepStreams(streamIds));
+    }
+
     void restore(Checkpoint start) {
         long growthBytes = start.mostRestoredBytes();
         growingBytes.addAndGet(growthBytes);
@@ -306,6 +317,16 @@ final class Windows {
 
     boolean hasRoom() {
         return queue.size() < MOST_QUEUED_ADVANCES && !limiter.isHolding();
+    }
+
+    /** Whether another tick may be read. If not, {@code onRoom} is run once the steps so far are done. */
+    boolean hasRoomForChanges() {
+        boolean hasRoom = steps.size() + queuedSteps.get() < MOST_QUEUED_STEPS;
+        if (!hasRoom && !awaitsSteps) {
+            awaitsSteps = true;
+            inspect(engine -> true, done -> awaitsSteps = false);
+        }
+        return hasRoom;
     }
 
     long retainedBytes() {
@@ -482,7 +503,7 @@ final class Windows {
         if (!steps.isEmpty()) {
             List<Runnable> all = takeSteps();
             queue.post(() -> {
-                all.forEach(Runnable::run);
+                runSteps(all);
                 chargeState();
             });
         }
@@ -512,7 +533,7 @@ final class Windows {
     private <T> void submit(boolean isBrief, Supplier<T> task, Runnable release, Consumer<T> then) {
         List<Runnable> first = takeSteps();
         Supplier<@Nullable T> work = () -> {
-            first.forEach(Runnable::run);
+            runSteps(first);
             T result = attempt(task);
             chargeState();
             release.run();
@@ -643,6 +664,13 @@ final class Windows {
     private List<Runnable> takeSteps() {
         List<Runnable> taken = steps;
         steps = new ArrayList<>();
+        queuedSteps.addAndGet(taken.size());
         return taken;
+    }
+
+    /** On the queue. */
+    private void runSteps(List<Runnable> taken) {
+        taken.forEach(Runnable::run);
+        queuedSteps.addAndGet(-taken.size());
     }
 }

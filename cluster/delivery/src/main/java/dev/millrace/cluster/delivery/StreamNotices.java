@@ -1,5 +1,6 @@
 package dev.millrace.cluster.delivery;
 
+import java.util.TreeMap;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Lives;
@@ -158,11 +159,13 @@ final class StreamNotices {
     private void tellNewcomers() {
         List<Audience> audience = List.copyOf(newcomers);
         newcomers.clear();
-        view.shortfalls().delays().forEach((streamId, spans) -> {
+        byDelayedStream(audience).forEach((streamId, some) -> {
             Gap last = lastDelays.get(streamId);
-            spans.stream()
+            // No life has read this stream so far, so all its delays are news.
+            version = last == null ? -1 : version;
+            delaysOf(streamId).stream()
                     .filter(span -> last != null && span.from() < last.to())
-                    .forEach(span -> tellDelay(streamId, span, audience));
+                    .forEach(span -> tellDelay(streamId, span, some));
         });
         view.shortfalls().losses().stream()
                 .filter(loss -> loss.at() <= lastLossAt)
@@ -237,27 +240,14 @@ final class StreamNotices {
     }
 
     private void tellNews() {
-        Map<Integer, List<Audience>> direct = new HashMap<>();
-        List<Audience> readers = new ArrayList<>();
         List<Audience> everyone = view.shortfalls().delays().isEmpty()
                         && view.shortfalls().losses().isEmpty()
                 ? List.of()
                 : everyone();
-        for (Audience each : everyone) {
-            if (view.catalog().isReader(each.life)) {
-                readers.add(each);
-            } else {
-                direct.computeIfAbsent(each.life.registration().streamId(), id -> new ArrayList<>())
-                        .add(each);
-            }
-        }
-        view.shortfalls().delays().forEach((streamId, spans) -> {
-            List<Gap> news = untold(spans, lastDelays.put(streamId, spans.get(spans.size() - 1)));
-            if (!news.isEmpty()) {
-                List<Audience> audience = new ArrayList<>(direct.getOrDefault(streamId, List.of()));
-                audience.addAll(readers);
-                news.forEach(span -> tellDelay(streamId, span, audience));
-            }
+        byDelayedStream(everyone).forEach((streamId, audience) -> {
+            List<Gap> spans = delaysOf(streamId);
+            untold(spans, lastDelays.put(streamId, spans.get(spans.size() - 1)))
+                    .forEach(span -> tellDelay(streamId, span, audience));
         });
         for (Change.LossNamed loss : view.shortfalls().losses()) {
             if (loss.at() > lastLossAt) {
@@ -265,6 +255,22 @@ final class StreamNotices {
             }
         }
         view.shortfalls().losses().forEach(loss -> lastLossAt = Math.max(lastLossAt, loss.at()));
+    }
+
+    /** A subscriber looks at no stream that its queries do not rest on, since there may be thousands of both. */
+    private Map<Integer, List<Audience>> byDelayedStream(List<Audience> audience) {
+        Map<Integer, List<Audience>> byStream = new TreeMap<>();
+        Spread spread = new Spread(view, query -> null);
+        for (Audience each : audience) {
+            spread.streamsOf(each.life).stream()
+                    .filter(streamId -> !delaysOf(streamId).isEmpty())
+                    .forEach(streamId -> byStream.computeIfAbsent(streamId, id -> new ArrayList<>()).add(each));
+        }
+        return byStream;
+    }
+
+    private List<Gap> delaysOf(int streamId) {
+        return view.shortfalls().delays().getOrDefault(streamId, List.of());
     }
 
     /** A stall grows at its end, and seldom also at its start. */

@@ -269,6 +269,7 @@ public final class SequencerState {
         }
         conditions.forgetOld(SeriesRule.Moment.at(time, view));
         audit.makeRoom(view, this::make);
+        view.recallsFor(changes).forEach(this::make);
         Tick tick = new Tick(view.tickIndex(), time, batches, changes, receipts);
         view.apply(new Change.Chained(Chain.next(view.checksum(), tick)));
         keeper.add(tick);

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.view;
 
+import java.util.NavigableMap;
 import dev.millrace.engine.Twin;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.records.Invariants;
@@ -63,6 +64,9 @@ public final class Catalog {
     private final Map<Long, Change.QueryStopped> stops = new TreeMap<>();
     private final Map<Long, Change.ReaderEnded> readerEnds = new TreeMap<>();
     private final ReplacedRules replacedRules = new ReplacedRules();
+    /** How many live streams have each {@link Patience}. */
+    private final NavigableMap<Long, Integer> patiences = new TreeMap<>();
+
     private int derivedEver;
     private int liveQueryCount;
     private long queryVersion;
@@ -317,14 +321,29 @@ public final class Catalog {
         derivedEver += stream.schema().isDerived() ? 1 : 0;
         streams.put(stream.id(), stream);
         streamBytes += Charges.of(stream.schema());
-        streamsByKey.put(stream.name().key(), stream);
+        putLive(stream);
     }
 
     void alter(Change.StreamAltered change) {
         StreamInfo stream = streams.get(change.streamId()).withSchema(change.schema());
         streamBytes += Charges.of(stream.schema())
                 - Charges.of(streams.put(stream.id(), stream).schema());
-        streamsByKey.put(stream.name().key(), stream);
+        putLive(stream);
+    }
+
+    private void putLive(StreamInfo stream) {
+        countPatience(streamsByKey.put(stream.name().key(), stream), -1);
+        countPatience(stream, 1);
+    }
+
+    private void countPatience(@Nullable StreamInfo stream, int change) {
+        if (stream != null) {
+            patiences.merge(Patience.of(stream), change, (count, more) -> count + more == 0 ? null : count + more);
+        }
+    }
+
+    long leastPatienceMs() {
+        return patiences.isEmpty() ? Patience.MOST_MS : patiences.firstKey();
     }
 
     /** In a snapshot, it may be of a stream that has been dropped since. */
@@ -338,7 +357,7 @@ public final class Catalog {
 
     void dropStream(int id) {
         String key = streams.get(id).name().key();
-        streamsByKey.remove(key);
+        countPatience(streamsByKey.remove(key), -1);
         droppedStreamsByKey.merge(key, 1, Integer::sum);
         droppedBytes += Charges.of(streams.get(id).schema());
     }

@@ -108,12 +108,18 @@ public sealed interface Change
                 Change.StartDoubted,
                 Change.HoldOwed,
                 Change.ConsentEnded,
-                Change.StuckForkAccepted {
+                Change.StuckForkAccepted,
+                Change.StreamRecalled {
     /** Up to the tick with this time, the log is judged by the edition before. In a new cluster that is the first tick. */
     interface NewRules {
         Edition edition();
 
         long time();
+    }
+
+    /** It concerns only the shards that have a query on the stream. */
+    interface OfStream {
+        int streamId();
     }
 
     record StreamCreated(StreamInfo stream) implements Change {}
@@ -181,21 +187,21 @@ public sealed interface Change
     record RowsWritten(int tableId, Bytes rows, int[] kept) implements Change {}
 
     /** The stream has taken rows with these stamps, too far ahead to move its watermark. */
-    record StampsUnbelieved(int streamId, List<MissedRows.Stretch> stamps) implements Change {}
+    record StampsUnbelieved(int streamId, List<MissedRows.Stretch> stamps) implements Change, OfStream {}
 
     /** The stream has had rows on time, which show that no jump before this time put the clocks ahead. An earlier time takes that back. */
-    record RowOnTime(int streamId, long time) implements Change {}
+    record RowOnTime(int streamId, long time) implements Change, OfStream {}
 
     record LatenessChanged(int streamId, Lateness lateness) implements Change {}
 
     /** But for a hold, the tick with this time would have moved a watermark that follows the data so far. */
-    record MoveHeldBack(int streamId, long time, long watermark) implements Change {}
+    record MoveHeldBack(int streamId, long time, long watermark) implements Change, OfStream {}
 
     /** See {@link Submission.Behind}. */
-    record ProducersBehind(int streamId, long time, List<Integer> producers) implements Change {}
+    record ProducersBehind(int streamId, long time, List<Integer> producers) implements Change, OfStream {}
 
     /** What {@link WindowsMarked} says of alarms' timers, with no mark on windows. */
-    record TimersMarked(int streamId, Holds.Hold spell) implements Change {}
+    record TimersMarked(int streamId, Holds.Hold spell) implements Change, OfStream {}
 
     /** What data format 4 has in place of {@link SendersChanged}. It names no producer. */
     record StreamsServed(int memberId, List<Integer> streamIds) implements Change {}
@@ -210,7 +216,7 @@ public sealed interface Change
     record ReturningChanged(List<Integer> memberIds) implements Change {}
 
     /** The tick with this time moved a watermark that follows the data. It comes before the tick's definitions. */
-    record WatermarkMoved(int streamId, long time, long watermark) implements Change {}
+    record WatermarkMoved(int streamId, long time, long watermark) implements Change, OfStream {}
 
     /** The members that are degraded because their CPU, link or disk is slow. */
     record SlowChanged(List<Integer> memberIds) implements Change {}
@@ -238,20 +244,20 @@ public sealed interface Change
     record TimeUncounted(Gap skip) implements Change {}
 
     /** Begins or lengthens a hold of the stream's clock. It comes before the tick's batches are judged. */
-    record WatermarkHeld(int streamId, Holds.Hold hold) implements Change {}
+    record WatermarkHeld(int streamId, Holds.Hold hold) implements Change, OfStream {}
 
     /**
      * From the eighth edition a hold is lengthened a second at a time, since shards cannot take one back. It is to go on until this time.
      *
      * @param isCut there is no room for more of it, so nothing lengthens it any further
      */
-    record HoldOwed(int streamId, long until, boolean isCut) implements Change {}
+    record HoldOwed(int streamId, long until, boolean isCut) implements Change, OfStream {}
 
     /**
      * Rows are held up, and no clock waits for them. So the stream's windows on measured time that are open at {@code time} and start
      * before the other may lack some, and its alarms' timers may run out wrongly between the two.
      */
-    record WindowsMarked(int streamId, long time, long startsBefore) implements Change {
+    record WindowsMarked(int streamId, long time, long startsBefore) implements Change, OfStream {
         public Holds.Hold spell() {
             return new Holds.Hold(time, startsBefore);
         }
@@ -290,7 +296,7 @@ public sealed interface Change
     record StrandedChanged(List<Stranded> stranded) implements Change {}
 
     /** In this span the cluster delays some of the stream's rows, or they land. That distorts its windows on {@code accepted_at}. */
-    record RowsDelayed(int streamId, Gap span) implements Change {}
+    record RowsDelayed(int streamId, Gap span) implements Change, OfStream {}
 
     /** The stream's last stall began with this span. Its windows have closed, so it marks none, and is only told in a notice. */
     record EarlierDelay(int streamId, Gap span) implements Change {}
@@ -344,7 +350,7 @@ public sealed interface Change
 
     /** As {@link WindowsMarked}, and each of those windows gives a result, even with no rows. It comes with one, unless it is only for the
      * windows that the same tick's {@link WatermarkMoved} reaches. */
-    record WindowsLost(int streamId, long time, long startsBefore) implements Change {}
+    record WindowsLost(int streamId, long time, long startsBefore) implements Change, OfStream {}
 
     /** The statement is for the audit record. */
     record AlarmHandled(long queryId, long time, AlarmAction action, String statement) implements Change {}
@@ -415,7 +421,7 @@ public sealed interface Change
     record TableHistoryCut(int tableId, long time) implements Change {}
 
     /** This tick has changed the stream's {@link Footing}. Its other changes say what the rest of that has become. */
-    record FootingMoved(int streamId, Footing before, long completeFrom) implements Change {}
+    record FootingMoved(int streamId, Footing before, long completeFrom) implements Change, OfStream {}
 
     /** It follows the creation of its queries and of its fork, in the same tick. */
     record BackfillBegun(Backfill backfill) implements Change {}
@@ -428,4 +434,11 @@ public sealed interface Change
 
     /** The limits on the points and series that line protocol remembers are halved so many times, to fit the leader's heap. */
     record PointsLimited(int halvings) implements Change {}
+
+    /**
+     * This tick creates a query on the stream, whose shard may not have followed it so far. From {@link Edition#NINTH}.
+     *
+     * @param lastDelay the span of its last {@link RowsDelayed}
+     */
+    record StreamRecalled(int streamId, @Nullable Gap lastDelay, @Nullable WatermarkMoved lastMove) implements Change {}
 }

@@ -174,6 +174,25 @@ public final class ClusterView {
         return times.footingOf(streamId);
     }
 
+    /** Whether the tick with this time has the {@link #recallsFor} its changes. Until then each founding shard follows every stream. */
+    public boolean recallsStreamsAt(long tickTime) {
+        return follows(Edition.NINTH) && tickTime > rulesChangedAt(Edition.NINTH);
+    }
+
+    /** For the sequencer, once this tick's other changes have been made. */
+    public List<Change.StreamRecalled> recallsFor(List<Change> made) {
+        if (made.isEmpty() || !recallsStreamsAt(time)) {
+            return List.of();
+        }
+        return made.stream()
+                .flatMap(change -> change instanceof Change.QueryCreated created
+                        ? Stream.of(created.query().registration().streamId())
+                        : Stream.empty())
+                .distinct()
+                .flatMap(streamId -> Stream.ofNullable(times.recall(streamId)))
+                .toList();
+    }
+
     public Spells spells(int streamId) {
         return Objects.requireNonNullElseGet(times.spells.get(streamId), Spells::new);
     }

@@ -47,12 +47,6 @@ public final class Patience {
     }
 
     public static long leastIn(Catalog catalog) {
-        long least = MOST_MS;
-        for (StreamInfo stream : catalog.liveStreams()) {
-            if (of(stream) < least) {
-                least = of(stream);
-            }
-        }
-        return least;
+        return catalog.leastPatienceMs();
     }
 }

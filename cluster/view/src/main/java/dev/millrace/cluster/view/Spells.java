@@ -1,5 +1,6 @@
 package dev.millrace.cluster.view;
 
+import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Holds;
 import java.util.ArrayList;
@@ -97,6 +98,11 @@ public final class Spells {
         return reached;
     }
 
+    @Nullable
+    Gap lastDelay() {
+        return lastDelay;
+    }
+
     long onTimeAt() {
         return onTimeAt;
     }
@@ -127,14 +133,27 @@ public final class Spells {
         holds.joinOldest(cutTime, KEPT_HOLDS);
     }
 
-    void apply(Change.WindowsMarked marked, long cutTime) {
-        marks.add(marked.spell());
-        marks.joinOldest(cutTime, KEPT_HOLDS);
+    void apply(Change.WindowsMarked marked, ClusterView view) {
+        add(marked.spell(), marks, view);
     }
 
-    void apply(Change.TimersMarked marked, long cutTime) {
-        timerMarks.add(marked.spell());
-        timerMarks.joinOldest(cutTime, KEPT_HOLDS);
+    void apply(Change.TimersMarked marked, ClusterView view) {
+        add(marked.spell(), timerMarks, view);
+    }
+
+    /** A spell is lengthened every second, by a change that begins inside it. */
+    private static void add(Holds.Hold spell, Holds to, ClusterView view) {
+        if (joinsMarksFrom(spell.from(), view)) {
+            to.addJoining(spell);
+        } else {
+            to.add(spell);
+        }
+        to.joinOldest(view.backfills().earliestCut(), KEPT_HOLDS);
+    }
+
+    /** It goes by the mark's own time, so that a snapshot restores what the ticks made. */
+    private static boolean joinsMarksFrom(long time, ClusterView view) {
+        return view.follows(Edition.NINTH) && time > view.rulesChangedAt(Edition.NINTH);
     }
 
     List<Change> toChanges(int streamId) {

@@ -1,5 +1,7 @@
 package dev.millrace.cluster.view;
 
+import java.util.HashSet;
+import java.util.Set;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.WindowGrid;
@@ -35,6 +37,7 @@ public final class Spread {
     private final PlanFacts plans;
     private final Function<QueryInfo, @Nullable Gap> lacking;
     private final Map<Reading, Optional<Hit>> byReading = new HashMap<>();
+    private final Map<Reading, Set<Integer>> streamsByReading = new HashMap<>();
 
     /** @param lacking the stamps of the rows that a query itself lacks, if any */
     public Spread(ClusterView view, Function<QueryInfo, @Nullable Gap> lacking) {
@@ -76,8 +79,7 @@ public final class Spread {
 
     /** What the query lacks through its inputs. */
     public @Nullable Hit under(QueryInfo query) {
-        Reading reading =
-                new Reading(query.registration().streamId(), view.catalog().worksUntil(query));
+        Reading reading = readingOf(query);
         Optional<Hit> known = byReading.get(reading);
         if (known == null) {
             known = view.derived().inputsOf(query, view.catalog()).stream()
@@ -87,6 +89,24 @@ public final class Spread {
             byReading.put(reading, known);
         }
         return known.orElse(null);
+    }
+
+    /** The streams whose rows reach the query: its own, and those of every query under it. */
+    public Set<Integer> streamsOf(QueryInfo query) {
+        Reading reading = readingOf(query);
+        Set<Integer> known = streamsByReading.get(reading);
+        if (known == null) {
+            known = new HashSet<>(Set.of(reading.streamId));
+            for (QueryInfo input : view.derived().inputsOf(query, view.catalog())) {
+                known.addAll(streamsOf(input));
+            }
+            streamsByReading.put(reading, known);
+        }
+        return known;
+    }
+
+    private Reading readingOf(QueryInfo query) {
+        return new Reading(query.registration().streamId(), view.catalog().worksUntil(query));
     }
 
     /** The end of the stamps that an input's results have, for rows with stamps before this. A result is stamped with the last instant of its window. */

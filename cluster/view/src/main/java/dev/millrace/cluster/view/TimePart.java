@@ -1,5 +1,7 @@
 package dev.millrace.cluster.view;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
 import java.util.List;
@@ -12,7 +14,7 @@ final class TimePart implements ViewPart {
     private final ClusterView view;
 
     final Map<Integer, WatermarkTrail> trails = new TreeMap<>();
-    final Map<Integer, Spells> spells = new TreeMap<>();
+    final Int2ObjectMap<Spells> spells = new Int2ObjectOpenHashMap<>();
     private final Map<Integer, Long> completeFroms = new TreeMap<>();
     MissedRows missedRows = new MissedRows();
 
@@ -48,12 +50,10 @@ final class TimePart implements ViewPart {
                 held -> spellsOf(held.streamId()).apply(held, view.backfills().earliestCut()));
         changes.on(
                 Change.WindowsMarked.class,
-                marked -> spellsOf(marked.streamId())
-                        .apply(marked, view.backfills().earliestCut()));
+                marked -> spellsOf(marked.streamId()).apply(marked, view));
         changes.on(
                 Change.TimersMarked.class,
-                marked -> spellsOf(marked.streamId())
-                        .apply(marked, view.backfills().earliestCut()));
+                marked -> spellsOf(marked.streamId()).apply(marked, view));
         changes.on(
                 Change.RowsDelayed.class,
                 delayed -> spellsOf(delayed.streamId()).apply(delayed));
@@ -64,6 +64,7 @@ final class TimePart implements ViewPart {
         changes.on(Change.HoldOwed.class, owed -> spellsOf(owed.streamId()).apply(owed));
         changes.on(Change.MoveHeldBack.class, move -> spellsOf(move.streamId()).apply(move));
         changes.ignore(Change.ProducersBehind.class);
+        changes.ignore(Change.StreamRecalled.class);
     }
 
     private Spells spellsOf(int streamId) {
@@ -87,6 +88,13 @@ final class TimePart implements ViewPart {
                 missedRows.unbelievedIn(streamId));
     }
 
+    /** Null if nothing has happened to the stream's time. */
+    Change.@Nullable StreamRecalled recall(int streamId) {
+        Gap lastDelay = view.spells(streamId).lastDelay();
+        Change.WatermarkMoved lastMove = view.watermarks(streamId).lastMove(streamId);
+        return lastDelay == null && lastMove == null ? null : new Change.StreamRecalled(streamId, lastDelay, lastMove);
+    }
+
     void forget(int streamId) {
         completeFroms.remove(streamId);
         trails.remove(streamId);
@@ -102,7 +110,7 @@ final class TimePart implements ViewPart {
             changes.add(new Change.Unsealed(view.time(), sealedThrough()));
         }
         trails.forEach((streamId, trail) -> changes.addAll(trail.toChanges(streamId)));
-        spells.forEach((streamId, past) -> changes.addAll(past.toChanges(streamId)));
+        new TreeMap<>(spells).forEach((streamId, past) -> changes.addAll(past.toChanges(streamId)));
         changes.addAll(missedRows.toChanges());
         completeFroms.forEach((streamId, from) -> changes.add(new Change.FootingMoved(streamId, Footing.NONE, from)));
     }

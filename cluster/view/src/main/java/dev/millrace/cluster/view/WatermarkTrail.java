@@ -1,5 +1,6 @@
 package dev.millrace.cluster.view;
 
+import org.jspecify.annotations.Nullable;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -52,6 +53,10 @@ public final class WatermarkTrail {
                 watermarks.removeLong(mark);
             }
         }
+    }
+
+    Change.@Nullable WatermarkMoved lastMove(int streamId) {
+        return times.size() == 1 ? null : new Change.WatermarkMoved(streamId, times.topLong(), watermarks.topLong());
     }
 
     /** Changes that rebuild it, less any marks that are due to go. */

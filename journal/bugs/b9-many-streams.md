@@ -1,0 +1,43 @@
+# B9: with thousands of streams, one restart stopped the cluster for good
+
+**Found by** a model testing scale on 0.5.0.
+
+**How it showed.** Three nodes had 9,000 idle streams. After one was restarted, the cluster was not ready within 80 s, in three runs of three. One node had 11.6 million steps queued for its windows.
+
+**Cause.** A stall made changes for every stream, and each of a node's 32 shards took them all, into a queue with no bound. That work stalled the node, which made more changes.
+Each shard also kept a clock for every stream that it had ever heard of, and saved the last delay and watermark of each in its checkpoints, dropped streams too.
+
+## The fix
+
+| What grew | As | Now |
+|---|---|---|
+| Steps, clocks and checkpoints | Streams times shards | A shard follows only the streams of its own queries, and forgets the others at each checkpoint (`FollowedStreams`) |
+| Decoding and scanning a large tick | Its changes times shards | A node decodes and indexes it once (`SharedTicks`). The first reader then lets the others catch up |
+| `Windows.steps` | Without bound | A shard reads no further tick while 4,096 steps wait |
+| Joining the results of one advance | The square of a shard's streams on measured time | One pass. It was a third of all samples in a replay |
+| Merging a partial | All of a shard's streams | Those that it has entries for |
+| Scratch space of the windows | 38 kB for each stream on measured time | 15 kB, since a shard's streams share it |
+| A stream's part of a fold graph | 14 kB for each worker | 12 kB |
+| The view's marks | Streams times the seconds of a stall, at 88 bytes each: 3 million entries after 100 s | From level 9 a spell is one entry, and any entry takes 16 bytes |
+| A subscription's notices | Streams times subscriptions, in work and in memory | It looks only at the streams under its queries |
+| `Patience.leastIn`, asked for each report | Streams | The catalog keeps the counts |
+
+## What a later query needs
+
+A query that begins in a stall's wake must be marked for it, and an alarm must know where a watermark on the data stands. Shards had followed every stream for that.
+
+| Option | Verdict |
+|---|---|
+| Take it all from the view when the query starts | Right for holds and timers' marks, which the view has back to the cut. But a replica that replays has a later view, in which delays are joined and watermarks thinned. Replicas could differ |
+| Keep only the newest of each stream, in every shard | Still streams times shards, in memory and in each checkpoint |
+| Let the view note it for each new query | It needs a new case in the snapshot, so it gains nothing at level 8, and it stays for the query's life |
+| Log it with the query, as `StreamRecalled` | Chosen. It is one small change for each stream that gains a query in a tick |
+
+At level 8 nothing is recalled, and a node of 0.5.0 may restore this build's checkpoints. So there the founding shards still take every stream's delays and watermark moves. Holds and marks are filtered at every level.
+
+**A wrong guess.** The steps looked like the whole cause. With them gone, 9,000 idle streams were ready 3 s after the restart. But 9,990 streams with watermarks, queries and a light load still did not recover from a full restart.
+Their profile showed the other rows of the table, and the leader's pass over all streams for each sign of a stall.
+
+**Tests.** `ManyStreamsTest` and `IndexedTickTest`.
+
+**Cost.** A node keeps up to 2% of its heap of large ticks, until the cut has passed them.
