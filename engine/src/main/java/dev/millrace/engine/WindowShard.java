@@ -1,6 +1,5 @@
 package dev.millrace.engine;
 
-import java.util.function.IntPredicate;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Holds;
@@ -10,6 +9,7 @@ import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.AlarmAction;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;

@@ -1,10 +1,10 @@
 package dev.millrace.engine.time;
 
-import java.util.function.IntPredicate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 
 /**
  * For each stream, the stretches of the log in which the cluster delayed some of its rows, or the delayed rows landed. They mark windows on

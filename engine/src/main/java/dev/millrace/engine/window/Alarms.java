@@ -1,6 +1,5 @@
 package dev.millrace.engine.window;
 
-import java.util.function.IntPredicate;
 import dev.millrace.engine.FollowedTable;
 import dev.millrace.engine.KeyRange;
 import dev.millrace.engine.Lookup;
@@ -37,6 +36,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** A shard's alarms. It feeds them their sources' rows, wakes them for their timers, and gives out their changes. */

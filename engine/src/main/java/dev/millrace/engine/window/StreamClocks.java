@@ -1,7 +1,5 @@
 package dev.millrace.engine.window;
 
-import java.util.function.IntPredicate;
-import java.util.Optional;
 import dev.millrace.engine.alarm.WatermarkMoves;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Holds;
@@ -9,8 +7,10 @@ import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 
 /** What a shard's alarms on records know of each stream's time. */
 final class StreamClocks {

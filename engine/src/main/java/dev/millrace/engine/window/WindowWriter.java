@@ -10,7 +10,6 @@ import dev.millrace.records.ResultValues;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.sql.plan.Expr;
 import java.util.Objects;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a window's groups into result rows, a block at a time and within its query's limits. One serves a whole shard. */

@@ -17,6 +17,7 @@ final class HoldLog {
     private static final long LONGEST_MS = 20_000 + 8_500;
 
     private final Map<Integer, NavigableMap<Long, Long>> byStream = new HashMap<>();
+    private final Map<Integer, Long> owedByStream = new HashMap<>();
     private long time;
 
     HoldLog(Fleet fleet) {
@@ -41,9 +42,21 @@ final class HoldLog {
                 assertThat(earlier == null ? from == time : earlier > time)
                         .as("%s takes back nothing that the tick at %d gave", held, time)
                         .isTrue();
-                assertThat(time - from + until - tick.time()).as("%s", held).isLessThanOrEqualTo(LONGEST_MS);
+                if (earlier == null || until > owedByStream.getOrDefault(held.streamId(), 0L)) {
+                    assertBounded(held, from, until, tick);
+                }
+            } else if (change instanceof Change.HoldOwed owed) {
+                owedByStream.put(owed.streamId(), owed.until());
+                if (!owed.isCut()) {
+                    assertBounded(owed, of(owed.streamId()).lastKey(), owed.until(), tick);
+                }
             }
         }
         time = tick.time();
+    }
+
+    /** A hold is judged in the tick that lengthens it, and not in the steps that follow. Until that tick, the stall before it was unknown. */
+    private void assertBounded(Change change, long from, long until, Tick tick) {
+        assertThat(time - from + until - tick.time()).as("%s", change).isLessThanOrEqualTo(LONGEST_MS);
     }
 }

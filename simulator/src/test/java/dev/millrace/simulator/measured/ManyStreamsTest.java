@@ -49,7 +49,8 @@ final class ManyStreamsTest {
             desk.world.runFor(50);
         }
         long markedBefore = spells().delayedBefore();
-        desk.sql("CREATE QUERY q AS SELECT COUNT(*) FROM TUMBLE(s, accepted_at, INTERVAL '1' SECOND) GROUP BY window_end");
+        desk.sql(
+                "CREATE QUERY q AS SELECT COUNT(*) FROM TUMBLE(s, accepted_at, INTERVAL '1' SECOND) GROUP BY window_end");
         assertThat(desk.send(desk.now()).acceptedAt()).isLessThan(markedBefore);
         desk.world.runFor(3_000);
         desk.send(desk.now());

@@ -71,7 +71,8 @@ final class FollowedStreams {
         if (!isFork) {
             streamIds.removeIf(streamId -> view.catalog()
                     .queriesOn(streamId)
-                    .noneMatch(query -> query.shard().equals(shard) && TickReader.namedUntil(shard, query, view) >= time));
+                    .noneMatch(
+                            query -> query.shard().equals(shard) && TickReader.namedUntil(shard, query, view) >= time));
         }
         IntSet kept = new IntOpenHashSet(streamIds);
         windows.keepStreams(kept::contains);

@@ -1,7 +1,6 @@
 package dev.millrace.cluster.shards;
 
 import dev.millrace.cluster.log.batches.BatchSource;
-import dev.millrace.cluster.log.history.TickHistory;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;

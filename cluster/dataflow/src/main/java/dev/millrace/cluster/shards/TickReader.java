@@ -1,24 +1,22 @@
 package dev.millrace.cluster.shards;
 
-import dev.millrace.cluster.runtime.Loop;
-import dev.millrace.cluster.view.ClusterView;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import dev.millrace.cluster.coverage.BatchRef;
-import dev.millrace.cluster.log.history.TickHistory;
+import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Backfill;
 import dev.millrace.cluster.view.Change;
+import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Fork;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.ShardMap;
-import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Tick;
 import dev.millrace.cluster.view.TickBatch;
 import dev.millrace.engine.Lane;
 import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -101,7 +99,8 @@ final class TickReader {
         past = backfill == null ? null : new PastTicks(shard, backfill, start.time(), ticks.view(), windows);
         streams = new FollowedStreams(shard, ticks.view(), windows, start.time());
         for (QueryInfo query : map.queriesByStartOf(shard)) {
-            if (query.registration().startsAt() <= start.time() && start.time() < namedUntil(shard, query, ticks.view())) {
+            if (query.registration().startsAt() <= start.time()
+                    && start.time() < namedUntil(shard, query, ticks.view())) {
                 streams.follow(query.registration().streamId(), start.time());
                 add(query, ticks.view().catalog().replacedRules().asOf(query.registration(), start.time()));
                 tables.add(

@@ -1,7 +1,5 @@
 package dev.millrace.cluster.shards;
 
-import java.util.function.IntPredicate;
-import java.util.concurrent.atomic.AtomicInteger;
 import dev.millrace.cluster.coverage.BatchRef;
 import dev.millrace.cluster.delivery.ShardResults;
 import dev.millrace.cluster.results.Spill;
@@ -36,9 +34,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.LongFunction;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;

@@ -27,8 +27,8 @@ final class IndexedTickTest {
 
         assertThat(new IndexedTick(new Tick(1, 1, List.of(), changes, List.of())).changesFor(followed))
                 .isEqualTo(changes.stream()
-                        .filter(change ->
-                                !(change instanceof Change.RowsDelayed delayed) || followed.contains(delayed.streamId()))
+                        .filter(change -> !(change instanceof Change.RowsDelayed delayed)
+                                || followed.contains(delayed.streamId()))
                         .toList());
     }
 }

@@ -1,6 +1,5 @@
 package dev.millrace.cluster.delivery;
 
-import java.util.TreeMap;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Lives;
@@ -22,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -264,7 +264,8 @@ final class StreamNotices {
         for (Audience each : audience) {
             spread.streamsOf(each.life).stream()
                     .filter(streamId -> !delaysOf(streamId).isEmpty())
-                    .forEach(streamId -> byStream.computeIfAbsent(streamId, id -> new ArrayList<>()).add(each));
+                    .forEach(streamId -> byStream.computeIfAbsent(streamId, id -> new ArrayList<>())
+                            .add(each));
         }
         return byStream;
     }

@@ -440,5 +440,6 @@ public sealed interface Change
      *
      * @param lastDelay the span of its last {@link RowsDelayed}
      */
-    record StreamRecalled(int streamId, @Nullable Gap lastDelay, @Nullable WatermarkMoved lastMove) implements Change {}
+    record StreamRecalled(
+            int streamId, @Nullable Gap lastDelay, @Nullable WatermarkMoved lastMove) implements Change {}
 }

@@ -1,9 +1,9 @@
 package dev.millrace.cluster.view;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -52,8 +52,7 @@ final class TimePart implements ViewPart {
                 Change.WindowsMarked.class,
                 marked -> spellsOf(marked.streamId()).apply(marked, view));
         changes.on(
-                Change.TimersMarked.class,
-                marked -> spellsOf(marked.streamId()).apply(marked, view));
+                Change.TimersMarked.class, marked -> spellsOf(marked.streamId()).apply(marked, view));
         changes.on(
                 Change.RowsDelayed.class,
                 delayed -> spellsOf(delayed.streamId()).apply(delayed));

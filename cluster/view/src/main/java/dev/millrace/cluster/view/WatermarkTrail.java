@@ -1,10 +1,10 @@
 package dev.millrace.cluster.view;
 
-import org.jspecify.annotations.Nullable;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where a watermark that follows the data has been, so that a subscriber's cursor can be turned into the log's time and
