@@ -1,5 +1,7 @@
 # G3: MQTT messages counted twice
 
+[B1](b1-mqtt-acknowledges-unsaved-messages.md) has since replaced the rule for what is passed over.
+
 **Found by** two models testing the connectors (`mqtt-load.py`, `mqtt-sigterm-counts-twice.py`, `mqtt-overlapping-topics-count-twice.py`, `mqtt3-retained-count-twice.py`).
 
 **How it showed.** One `kill -9` in a backlog repeated 258,810 of 258,833 rows. SIGTERM in a stall repeated a batch. Overlapping filters doubled rows, and so did adding a topic over MQTT 3.1.1.

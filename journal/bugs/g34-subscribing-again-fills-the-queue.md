@@ -9,7 +9,7 @@
 **Fix.** A live message shows that its subscription exists. So in 3.1.1 a connection first reads what has waited, and subscribes only to the filters that have brought none once the broker is drained, a loss has been told, or 1 s has passed. A first wait of 5 s let a loss outlast its notice (`b7-mqtt-loss-outlasts-its-notice.py`).
 A shared subscription is always asked for, since Mosquitto keeps its messages through a restart that drops it. So is one that is given beside a topic that it covers, since the message may be that one's.
 
-**Still open.** A filter that has been silent since the last connection is subscribed to again. If the copies overflow the queue, a loss is told, since their ids cannot be told from a live message's. A live one is dropped only if it comes in that instant.
+**What that left.** A filter that had been silent since the last connection was subscribed to again. If the copies overflow the queue, a loss is told, since their ids cannot be told from a live message's. A live one is dropped only if it comes in that instant.
 To a connector of 3.1.1, such a session sends the very packets that an empty one does, and that version has no way to ask. Three ways round were rejected:
 
 - To trust the session unless a CONNECT may have gone unanswered. A broker that comes back from a save before a topic was added would then lose all of that topic's messages, untold.
@@ -18,8 +18,11 @@ To a connector of 3.1.1, such a session sends the very packets that an empty one
 
 Each trades a loss that is told for a fault that is not. None was built.
 
+**Second fix.** The third way works with a topic outside the filter. [G33](g33-brokers-loss-that-no-id-shows.md)'s witness subscribes to `$SYS/broker/version`, and in 3.1.1 does so at QoS 1. If that message has the next packet id, the session is the same one. If the broker has not restarted either, it has all its subscriptions, and none is asked for.
+In every other case a possible loss is told anyway, and the connector subscribes. The one exception is a session whose last id is unknown or 65,535.
+
 Messages that were queued while a session had overlapping topics cause such a report too, since Mosquitto uses up an id for each copy that it leaves out.
 
 **Cost.** In 3.1.1, a session that has lost its subscriptions gets them 0.25 s later, or 1 s if another topic is busy.
 
-**Tests.** `MqttFaultsTest.aSubscriptionThatBringsAMessageIsNotAskedForAgainInTheOldVersion`. `subscribingAgainInTheOldVersionOverflowsNoQueue` is the open case, and `aSessionWithNoSubscriptionGetsOneAndItsLossIsTold` is the one that looks the same.
+**Tests.** `MqttFaultsTest.aSubscriptionThatBringsAMessageIsNotAskedForAgainInTheOldVersion`. `subscribingAgainInTheOldVersionOverflowsNoQueue` is the silent filter, and `aSessionWithNoSubscriptionGetsOneAndItsLossIsTold` is the one that looks the same.

@@ -13,16 +13,18 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The connectors go on from the positions that release 0.4.0 wrote when it had read each test's first messages. */
+/** The connectors go on from the positions that earlier releases wrote when they had read each test's first messages. */
 class KeptPositionsTest extends KafkaFixture {
-    private static final Path POSITIONS = Path.of("src/test/resources/positions/0.4.0.tsv");
+    private static final Path POSITIONS = Path.of("src/test/resources/positions");
 
     // These differ in each run, so they are replaced.
     private static final long CREATED_AT = 1_799_518_262_860L;
+    private static final long HELD_CREATED_AT = 1_799_556_894_625L;
     private static final String TOPIC_ID = "4BOGmZ0tSfGs0ZtIS3k2eg";
     private static final String CLIENT_ID = "millrace05fe81e18bc03ce";
 
@@ -34,7 +36,7 @@ class KeptPositionsTest extends KafkaFixture {
         sendNumbers(0, 1, 2);
         send("kept", 0, "9", "bad");
         sendNumbers(1, 3, 4);
-        restore(name, TOPIC_ID, idOf("kept"));
+        restore("0.4.0", name, TOPIC_ID, idOf("kept"));
 
         send("kept", 0, "9", "worse");
         sendNumbers(0, 5);
@@ -55,7 +57,7 @@ class KeptPositionsTest extends KafkaFixture {
         assertThat(clientIdFor(CREATED_AT)).isEqualTo(CLIENT_ID);
         client.sql("CREATE STREAM heard (n BIGINT)");
         String clientId = clientIdFor(client.describe("heard").createdAt());
-        restore("heard", CLIENT_ID, clientId);
+        restore("0.4.0", "heard", CLIENT_ID, clientId);
         try (Mosquitto mosquitto = Mosquitto.withDefaults(dir, FreePorts.inARow(1))) {
             mosquitto.publish("meters/1", true, Stream.of("{\"n\": 1}"));
             mosquitto.beginSession(clientId, "meters/#");
@@ -74,6 +76,26 @@ class KeptPositionsTest extends KafkaFixture {
         client.sql("DROP STREAM heard; DROP STREAM heard_rejected");
     }
 
+    /** The broker has had only the first acknowledgment. */
+    @Test
+    void mqttInPassesOverWhatWasSavedAndIsResent() throws Exception {
+        assumeTrue(Mosquitto.isInstalled());
+        client.sql("CREATE STREAM held (n BIGINT)");
+        restore("0.5.0", "held", Long.toString(HELD_CREATED_AT), Long.toString(client.describe("held").createdAt()));
+        try (Mosquitto mosquitto = Mosquitto.withDefaults(dir, FreePorts.inARow(1))) {
+            mosquitto.beginSession("site", "meters/#");
+            mosquitto.publish("meters/1", "{\"n\": 1}", "bad", "{\"n\": 2}", "{\"n\": 3}");
+            mosquitto.acknowledgeOnlyFirst("site", 4);
+
+            connectors.add(MqttFixture.launch(dir, cluster, "held", mosquitto.url(), "--client-id=site"));
+            await(() -> Logs.column(client, "held", "n").contains(3L));
+            stopConnectors();
+        }
+
+        assertThat(Logs.column(client, "held", "n")).containsExactly(3L);
+        assertThat(Logs.column(client, "held_rejected", "content")).doesNotContain("bad");
+    }
+
     private static void sendNumbers(int partition, int... numbers) {
         for (int n : numbers) {
             send("kept", partition, Integer.toString(n), "{\"n\": " + n + "}");
@@ -86,9 +108,9 @@ class KeptPositionsTest extends KafkaFixture {
         return "millrace" + digest.toString().replace("-", "").substring(0, 15);
     }
 
-    private static void restore(String stream, String keptId, String id) throws IOException {
+    private static void restore(String release, String stream, String keptId, String id) throws IOException {
         var unused = client.rejectedOf(stream);
-        List<String> lines = Files.readString(POSITIONS)
+        List<String> lines = Files.readString(POSITIONS.resolve(release + ".tsv"))
                 .replace(keptId, id)
                 .replace(
                         Long.toString(CREATED_AT),

@@ -11,7 +11,11 @@ import com.hivemq.client.mqtt.mqtt5.message.publish.Mqtt5PublishResult;
 import com.hivemq.client.mqtt.mqtt5.message.publish.puback.Mqtt5PubAckReasonCode;
 import com.hivemq.client.mqtt.mqtt5.message.subscribe.Mqtt5RetainHandling;
 import io.reactivex.Flowable;
+import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -109,6 +113,22 @@ final class Mosquitto implements AutoCloseable {
                     .send();
         }
         client.disconnect();
+    }
+
+    /** Resumes a session in MQTT 3.1.1, and reads so many short messages. */
+    void acknowledgeOnlyFirst(String clientId, int messages) throws IOException {
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+            DataOutputStream out = new DataOutputStream(socket.getOutputStream());
+            InputStream in = socket.getInputStream();
+            out.write(new byte[] {0x10, (byte) (12 + clientId.length()), 0, 4, 'M', 'Q', 'T', 'T', 4, 0, 0, 60});
+            out.writeUTF(clientId);
+            for (int packet = 0; packet <= messages; packet++) {
+                in.skipNBytes(1);
+                in.skipNBytes(in.read());
+            }
+            out.write(new byte[] {0x40, 2, 0, 1, (byte) 0xE0, 0});
+            assertThat(in.read()).as("what follows a DISCONNECT").isNegative();
+        }
     }
 
     /** Returns whether any session was subscribed to it. */

@@ -9,7 +9,6 @@ import dev.millrace.client.Window;
 import dev.millrace.connector.Source;
 import dev.millrace.records.Notice;
 import dev.millrace.server.runtime.FreePorts;
-import dev.millrace.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
@@ -163,6 +162,29 @@ class MqttFaultsTest extends MqttFixture {
                 .anyMatch(notice -> notice.cause() == Notice.Cause.LOST && notice.covers(stoppedAt));
     }
 
+    /** The broker gives the lost messages' ids to the next ones, so only its uptime shows the crash. */
+    @Test
+    void whatABrokersCrashLosesWhileTheConnectorIsAwayIsTold() throws Exception {
+        broker.close();
+        broker = new Mosquitto(
+                dir,
+                FreePorts.inARow(1),
+                "sys_interval 1\npersistence true\npersistence_location " + Files.createTempDirectory(dir, "save") + "/");
+        String stream = create("crashed");
+        ChildJvm connector = reading(stream, broker.url());
+        connector.stop();
+        broker.restart();
+        broker.publish("meters/1", false, numbered(0, 100));
+        broker.close();
+        broker.start();
+        connector.start();
+        connector.awaitOutput("The broker may have restarted");
+
+        assertThat(allOf(stream)).isEmpty();
+        await(() -> !reasonsOf(stream).isEmpty());
+        assertThat(reasonsOf(stream)).singleElement().asString().contains("If it crashed");
+    }
+
     @Test
     void eachAbsenceIsToldAfterAMessageThatNoBrokerKeeps() throws Exception {
         String stream = create("unkept");
@@ -302,7 +324,6 @@ class MqttFaultsTest extends MqttFixture {
     }
 
     @Test
-    @KnownBug(value = "G34", shows = "has skipped", seconds = 240)
     void subscribingAgainInTheOldVersionOverflowsNoQueue() throws Exception {
         assertThatARestartOverflowsNoQueue("flooded", 0);
     }

@@ -3,6 +3,7 @@ package dev.millrace.mqtt;
 import dev.millrace.connector.Outage;
 import dev.millrace.connector.SoleWriter;
 import dev.millrace.connector.Target;
+import dev.millrace.mqtt.Bookmark.Numbering;
 import dev.millrace.mqtt.Bookmark.Receipt;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -13,9 +14,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Has each message of one connection saved once, and tells of those that the packet ids show to be missing.
  *
- * <p>A broker resends what is unacknowledged, in order, under the same ids. The last saved message's acknowledgment is held back until a
- * later one is saved, or the broker has confirmed all before it. So a new connection either brings that message, or brings no saved one.
- * See journal/bugs/g3-mqtt-messages-count-twice.md for what MQTT promises of this.
+ * <p>A broker resends what is unacknowledged. The last saved message's acknowledgment is held back until a later one is saved, or the
+ * broker has confirmed all before it. So a new connection either brings that message, or brings no saved one. A message is acknowledged
+ * only when it has been saved or a {@link Resumption} proves that it was. Any other is saved, with a notice if it may count twice.
  */
 final class Delivery {
     /** Where messages go. */
@@ -46,12 +47,26 @@ final class Delivery {
     private final Feed feed;
     private final Ledger ledger;
     private final Receipts receipts;
+    private final Turns turns = new Turns();
 
     /** By packet id, the fingerprint of the newest message that was first sent on this connection. */
     private final long[] firstSent = new long[Message.MOST_ID + 1];
 
-    private @Nullable Resumption resumption;
+    private final Resumption resumption;
+
+    /** Null once the connection's first messages have been judged. */
+    private @Nullable Resend resend = new Resend();
+
     private int quietTakes;
+
+    /** Whether messages were passed over by their ids, and the last saved one has yet to follow them. */
+    private boolean awaitsLast;
+
+    /** How many resent messages were not proven to be saved. */
+    private long unproven;
+
+    private Numbering numbering;
+    private int lastId;
     private boolean hasNumbered;
 
     /** Skipped ids that have yet to be told of. */
@@ -82,7 +97,9 @@ final class Delivery {
         this.feed = feed;
         this.ledger = ledger;
         receipts = new Receipts(feed);
-        resumption = ledger.bookmark().receipt() == Receipt.SETTLED ? null : new Resumption(ledger.bookmark());
+        resumption = new Resumption(ledger.bookmark());
+        numbering = ledger.bookmark().numbering();
+        lastId = ledger.bookmark().lastId();
     }
 
     /** Saves one batch. Returns whether the broker has nothing left to send. */
@@ -90,8 +107,16 @@ final class Delivery {
         long takenAfter = ledger.savedAt();
         Feed.Taken taken = feed.take(SoleWriter.SIGN_OF_LIFE_MS);
         receipts.onAnswered(taken.answeredPings());
-        if (!taken.isQuiet() || !taken.messages().isEmpty()) {
-            saveNew(taken.messages());
+        if (resend != null && needsGathering(resend, taken.messages())) {
+            gather(resend, taken);
+            return false;
+        }
+        boolean wasWaiting = turns.holdsAny();
+        if (wasWaiting || !taken.isQuiet() || !taken.messages().isEmpty()) {
+            saveNew(taken.messages(), taken.isQuiet());
+        }
+        if (wasWaiting || turns.holdsAny()) {
+            return false;
         }
         if (taken.isAll() && taken.answeredPings() > pingsWhenAsked) {
             // A message may have lain in a buffer for long after the link ended. Only the answer to a later ping shows
@@ -102,15 +127,15 @@ final class Delivery {
         }
         if (!taken.isQuiet()) {
             return false;
-        } else if (resumption != null && ++quietTakes < QUIET_TAKES) {
-            saveNew(List.of());
-            // After a restart, Mosquitto resends only a window of what it had in flight.
-            receipts.send(resumption.takeFew());
-        } else if (resumption != null) {
-            giveUp(resumption);
+        } else if (resumption.isOpen() && ++quietTakes < QUIET_TAKES) {
+            ledger.save(List.of(), ledger.bookmark());
+        } else if (resumption.isOpen()) {
+            resumption.close();
+            passOver(List.of());
         } else if (receipts.holdsOne()) {
             release();
         } else {
+            receipts.setLacksEarlier(false);
             tellOfMissing(true);
             noteQuiet(taken.answeredPings());
             ledger.save(List.of(), ledger.bookmark().with(Receipt.SETTLED));
@@ -127,31 +152,91 @@ final class Delivery {
         }
     }
 
-    private void saveNew(List<Message> messages) {
+    private boolean needsGathering(Resend first, List<Message> messages) {
+        if (!first.messages().isEmpty()) {
+            return true;
+        }
+        Message next = messages.stream().filter(Message::isKeptByBroker).findFirst().orElse(null);
+        if (next == null) {
+            return false;
+        }
+        // It had lower ids free, and went on from the last connection's all the same.
+        boolean goesOn = !resumption.isOpen() && lastId > 0 && next.packetId() == lastId + 1;
+        if (numbering == Numbering.UNTRIED && (goesOn || next.packetId() > Link.RECEIVE_MAXIMUM)) {
+            numbering = Numbering.LASTING;
+        }
+        resend = next.isResent() || resumption.isOpen() ? first : null;
+        return resend != null;
+    }
+
+    private void gather(Resend first, Feed.Taken taken) {
+        List<Message> kept = keptOf(taken.messages());
+        boolean isOver = first.gather(kept, taken.isQuiet(), ledger.savedAt());
+        ledger.save(unkeptOf(taken.messages()), ledger.bookmark());
+        if (isOver) {
+            resend = null;
+            Resumption.Verdict verdict = resumption.judgeFirst(first.messages());
+            List<Message> all = verdict.messages();
+            passOver(all.subList(0, verdict.savedCount()));
+            saveNew(all.subList(verdict.savedCount(), all.size()), false);
+        }
+    }
+
+    /** Acknowledges messages that are proven to be saved. The last saved one's acknowledgment stays held. */
+    private void passOver(List<Message> saved) {
+        quietTakes = 0;
+        receipts.addSaved(saved);
+        receipts.setLacksEarlier(resumption.leavesAny());
+        if (resumption.hasFoundLast()) {
+            receipts.sendAllButLast();
+            lastId = saved.get(saved.size() - 1).packetId();
+            awaitsLast = false;
+            return;
+        }
+        receipts.sendHeld();
+        awaitsLast |= !saved.isEmpty();
+        if (awaitsLast && !resumption.isOpen()) {
+            ledger.tellOfLoss("The broker no longer has the last message that was saved. That has expired, or the"
+                    + " broker has restarted from an older save, so messages may be lost");
+        }
+    }
+
+    private void saveNew(List<Message> messages, boolean isQuiet) {
+        List<Message> kept = resumption.isOpen() ? keptOf(messages) : List.of();
+        int savedCount = resumption.countByIds(kept);
+        if (!kept.isEmpty()) {
+            passOver(kept.subList(0, savedCount));
+        }
+        List<Message> fresh = new ArrayList<>();
+        for (Message message : messages) {
+            if (!message.isKeptByBroker() || (savedCount-- <= 0 && !isRepeatOnThisConnection(message))) {
+                fresh.add(message);
+            }
+        }
+        boolean hasTurns = turns.holdsAny() || (lastId > 0 && numbering != Numbering.REUSED);
+        saveInBatches(hasTurns ? turns.next(fresh, lastId, isQuiet, ledger.savedAt()) : fresh);
+    }
+
+    private void saveInBatches(List<Message> messages) {
         List<Message> batch = new ArrayList<>();
         BitSet ids = new BitSet();
+        long bytes = 0;
         for (Message message : messages) {
-            if (message.isKeptByBroker()) {
-                if (isRepeat(message)) {
-                    continue;
-                }
-                if (ids.get(message.packetId())) {
-                    save(batch);
-                    batch = new ArrayList<>();
-                    ids.clear();
-                }
-                ids.set(message.packetId());
+            if (bytes >= Inbox.BATCH_BYTES || (message.isKeptByBroker() && ids.get(message.packetId()))) {
+                save(batch);
+                batch = new ArrayList<>();
+                ids.clear();
+                bytes = 0;
             }
+            ids.set(Math.max(0, message.packetId()));
             batch.add(message);
+            bytes += message.bytes();
         }
         save(batch);
     }
 
-    private boolean isRepeat(Message message) {
-        if (resumption != null && isSaved(message, resumption)) {
-            return true;
-        }
-        // A broker of MQTT 3.1.1 may also resend on the same connection, when an acknowledgment is slow.
+    /** A broker of MQTT 3.1.1 may resend when an acknowledgment is slow. */
+    private boolean isRepeatOnThisConnection(Message message) {
         if (message.isResent()) {
             return firstSent[message.packetId()] == message.fingerprint();
         }
@@ -159,69 +244,55 @@ final class Delivery {
         return false;
     }
 
-    private boolean isSaved(Message message, Resumption search) {
-        quietTakes = 0;
-        Resumption.Verdict verdict = search.judge(message);
-        if (verdict == Resumption.Verdict.BEYOND) {
-            giveUp(search);
-            return false;
-        } else if (verdict == Resumption.Verdict.FOUND) {
-            resumption = null;
-            if (ledger.bookmark().receipt() == Receipt.SENT
-                    && !ledger.bookmark().idsRise()) {
-                ledger.tell("A message of " + message.topic() + " may count twice. It has the content and the packet id"
-                        + " of the one before, and this broker uses ids again at once");
-                return false;
-            }
-            receipts.sendAllButLast(search.takeRest());
-        }
-        return true;
-    }
-
-    /** The messages that were passed may be new after all. The next connection brings those that are still unacknowledged. */
-    private void giveUp(Resumption search) {
-        resumption = null;
-        if (search.hasPassedAny()) {
-            ledger.tellOfLoss(
-                    "The broker no longer has the last message that was saved. That has expired, or the broker has"
-                            + " restarted from an older save. So messages may be lost, and those before it may count twice");
-            ledger.save(List.of(), ledger.bookmark().afreshAt(ledger.bookmark().completeAt()));
-            ledger.save(
-                    search.taken(), ledger.bookmark().afreshAt(ledger.bookmark().completeAt()));
-            throw new Outage("the broker resent other messages than were expected");
-        }
-    }
-
     /** No two of them have one packet id. */
     private void save(List<Message> batch) {
-        long[] fingerprints = batch.stream()
-                .filter(Message::isKeptByBroker)
-                .mapToLong(Message::fingerprint)
-                .toArray();
-        if (fingerprints.length == 0) {
+        List<Message> kept = keptOf(batch);
+        if (kept.isEmpty()) {
             ledger.save(batch, ledger.bookmark());
             return;
         }
+        long[] fingerprints = Message.fingerprintsOf(kept);
         long last = fingerprints[fingerprints.length - 1];
         if (receipts.standInWayOf(last)) {
             confirm();
             release();
             confirm();
         }
-        boolean idsRise = checkIds(fingerprints);
+        tellOfDoubted(kept);
+        checkIds(kept);
         notePace(batch);
+        receipts.add(kept, fingerprints, turns.hasMixed());
         Bookmark before = ledger.bookmark();
         ledger.save(
                 batch,
                 new Bookmark(
-                        before.count() + fingerprints.length,
+                        before.count() + kept.size(),
                         last,
                         Receipt.HELD,
-                        receipts.reachAfter(fingerprints),
-                        idsRise,
+                        receipts.describe(),
+                        numbering,
                         Math.max(before.completeAt(), caughtUpAt)));
-        receipts.sendAllButLast(fingerprints);
+        receipts.sendAllButLast();
         tellOfMissing(false); // The cluster may have stalled since the save before.
+    }
+
+    private void tellOfDoubted(List<Message> kept) {
+        int doubted = 0;
+        for (Message message : kept) {
+            doubted += message.isResent() && resumption.doubts(message, unproven++) ? 1 : 0;
+        }
+        if (doubted > 0) {
+            ledger.tell("Up to " + doubted + " messages may count twice. The broker has sent them again, and nothing"
+                    + " proves whether they were saved before");
+        }
+    }
+
+    private static List<Message> keptOf(List<Message> messages) {
+        return messages.stream().filter(Message::isKeptByBroker).toList();
+    }
+
+    private static List<Message> unkeptOf(List<Message> messages) {
+        return messages.stream().filter(message -> !message.isKeptByBroker()).toList();
     }
 
     /** Only once the broker has confirmed every earlier acknowledgment. */
@@ -237,19 +308,19 @@ final class Delivery {
         }
     }
 
-    /** Tells of the ids that are missing. Returns whether the broker still seems to count upwards. */
-    private boolean checkIds(long[] fingerprints) {
-        boolean idsRise = ledger.bookmark().idsRise();
-        int lastId = ledger.bookmark().lastId();
-        for (long fingerprint : fingerprints) {
-            int id = Message.idIn(fingerprint);
+    /** Tells of the ids that are missing, and notes whether the broker still seems to count upwards. */
+    private void checkIds(List<Message> kept) {
+        for (Message message : kept) {
+            int id = message.packetId();
             int skipped = lastId == 0 ? 0 : Message.stepsBetween(lastId, id) - 1;
+            boolean idsRise = numbering != Numbering.REUSED;
             if (skipped == 0) {
-                idsRise |= id > Link.RECEIVE_MAXIMUM;
+                // One that takes free ids never needs more than may be in flight.
+                numbering = !idsRise && id > Link.RECEIVE_MAXIMUM ? Numbering.UNTRIED : numbering;
             } else if (hasNumbered && (id == 1 || id == lastId)) {
-                idsRise =
-                        false; // It takes the ids that have become free, and so never needs more than may be in flight.
+                numbering = Numbering.REUSED;
             } else if (idsRise && id == 1) {
+                numbering = Numbering.UNTRIED;
                 ledger.tellOfLoss("The broker has begun its packet ids again, so it may have lost the session, with any"
                         + " messages that were waiting in it");
             } else if (idsRise) {
@@ -259,7 +330,6 @@ final class Delivery {
             hasNumbered = true;
         }
         tellOfMissing(false);
-        return idsRise;
     }
 
     /** A report covers the next second too. One for each batch would slow a connector that is behind already. */

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** The messages that one connection has received, and that the connector has yet to take. */
 final class Inbox {
     static final int BATCH_BYTES = Target.REQUEST_BYTES;
-    private static final long MOST_BYTES = 8L * BATCH_BYTES;
+    static final long MOST_BYTES = 8L * BATCH_BYTES;
 
     private final ArrayDeque<Message> waiting = new ArrayDeque<>();
     private final Consumer<Boolean> onRoom;

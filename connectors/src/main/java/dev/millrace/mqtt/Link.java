@@ -42,6 +42,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One connection to a session that the broker keeps for good. It holds the broker back by not reading, since Mosquitto sends a resumed session's
@@ -89,6 +90,7 @@ final class Link extends SimpleChannelInboundHandler<MqttMessage> implements Fee
     private final Map<Integer, CompletableFuture<Integer>> granted = new ConcurrentHashMap<>();
 
     private final Map<Integer, CompletableFuture<Boolean>> ended = new ConcurrentHashMap<>();
+    private volatile @Nullable BrokerWitness witness;
     private int lastPacketId;
     private int silentPings;
 
@@ -150,13 +152,32 @@ final class Link extends SimpleChannelInboundHandler<MqttMessage> implements Fee
 
     /** Gives the QoS that is granted, or a code of refusal. If the connection ends first, it gives nothing. */
     CompletableFuture<Integer> subscribe(String topic, boolean needsRetained) {
+        return subscribe(topic, MqttQoS.AT_LEAST_ONCE, needsRetained);
+    }
+
+    /** Of what the messages show about the broker. */
+    void tell(BrokerWitness listener) {
+        witness = listener;
+    }
+
+    /** In MQTT 3.1.1 the version takes a packet id, which shows {@link Subscriptions} whether the session is the same. */
+    CompletableFuture<Integer> askAboutBroker() {
+        var unused = subscribe(BrokerWitness.VERSION, isOldVersion ? MqttQoS.AT_LEAST_ONCE : MqttQoS.AT_MOST_ONCE, true);
+        return subscribe(BrokerWitness.UPTIME, MqttQoS.AT_MOST_ONCE, true);
+    }
+
+    void stopAskingAboutBroker() {
+        List.of(BrokerWitness.VERSION, BrokerWitness.UPTIME).forEach(this::unsubscribe);
+    }
+
+    private CompletableFuture<Integer> subscribe(String topic, MqttQoS qos, boolean needsRetained) {
         int packetId = ++lastPacketId;
         CompletableFuture<Integer> grant = new CompletableFuture<>();
         granted.put(packetId, grant);
         MqttSubscriptionOption option = isOldVersion
-                ? MqttSubscriptionOption.onlyFromQos(MqttQoS.AT_LEAST_ONCE)
+                ? MqttSubscriptionOption.onlyFromQos(qos)
                 : new MqttSubscriptionOption(
-                        MqttQoS.AT_LEAST_ONCE,
+                        qos,
                         false,
                         false,
                         needsRetained
@@ -227,12 +248,7 @@ final class Link extends SimpleChannelInboundHandler<MqttMessage> implements Fee
             end(new ConnectorFailure(
                     "another program has subscribed this session at QoS 2; give a --client-id that nothing else uses"));
         } else if (packet instanceof MqttPublishMessage message) {
-            inbox.add(new Message(
-                    message.variableHeader().topicName(),
-                    ByteBufUtil.getBytes(message.payload()),
-                    message.variableHeader().packetId(),
-                    message.fixedHeader().isDup(),
-                    message.fixedHeader().isRetain()));
+            onPublish(message);
         } else if (packet instanceof MqttConnAckMessage connected) {
             answer.complete(connected.variableHeader());
         } else if (packet instanceof MqttSubAckMessage subscribed) {
@@ -246,6 +262,25 @@ final class Link extends SimpleChannelInboundHandler<MqttMessage> implements Fee
         } else if (packet.fixedHeader().messageType() == MqttMessageType.PINGRESP) {
             inbox.onAnswer();
         }
+    }
+
+    private void onPublish(MqttPublishMessage packet) {
+        Message message = new Message(
+                packet.variableHeader().topicName(),
+                ByteBufUtil.getBytes(packet.payload()),
+                packet.variableHeader().packetId(),
+                packet.fixedHeader().isDup(),
+                packet.fixedHeader().isRetain());
+        BrokerWitness listener = witness;
+        if (listener != null && BrokerWitness.isAnswer(message)) {
+            listener.onAnswer(message);
+        } else if (listener != null
+                && packet.variableHeader().properties().getProperty(MqttProperties.PUBLICATION_EXPIRY_INTERVAL)
+                        instanceof MqttProperties.IntegerProperty secondsLeft
+                && Integer.compareUnsigned(secondsLeft.value(), 1) <= 0) {
+            listener.onNearlyExpired();
+        }
+        inbox.add(message);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.millrace.mqtt;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import java.util.List;
 
 /**
  * As a broker sent it. Until it is acknowledged, the broker sends it again on each new connection, unless its QoS is 0.
@@ -16,6 +17,19 @@ record Message(String topic, byte[] payload, int packetId, boolean isResent, boo
 
     static int idIn(long fingerprint) {
         return (int) (fingerprint & MOST_ID);
+    }
+
+    static long contentIn(long fingerprint) {
+        return fingerprint >>> Short.SIZE;
+    }
+
+    static long[] fingerprintsOf(List<Message> messages) {
+        return messages.stream().mapToLong(Message::fingerprint).toArray();
+    }
+
+    /** Whether the other way round is shorter. */
+    static boolean isBackwards(int steps) {
+        return steps > MOST_ID / 2;
     }
 
     /** How many ids a broker that counts upwards gives out after one, until it has given the other. */

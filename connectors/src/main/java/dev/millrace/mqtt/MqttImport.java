@@ -6,8 +6,10 @@ import dev.millrace.connector.SoleWriter;
 import dev.millrace.connector.Source;
 import dev.millrace.connector.Target;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -15,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads topics into a stream, in the order in which the broker sends their messages. Of any number of copies, one is connected at a time. */
 public final class MqttImport {
+    private static final int MOST_UNANSWERED_ASKS = 2;
+
     private final Broker broker;
     private final List<String> topics;
 
@@ -40,6 +44,9 @@ public final class MqttImport {
 
     /** Whether a CONNECT has had no answer since the last that had one. It may have begun an empty session in place of a lost one. */
     private volatile boolean hasUnansweredConnect;
+
+    /** How many connections in a row have ended on a question about the broker. Some brokers hang up on a topic that they do not allow. */
+    private final AtomicInteger unansweredAsks = new AtomicInteger();
 
     private boolean hasSpokenNewVersion;
     private boolean hasToldOfOtherBroker;
@@ -186,15 +193,17 @@ public final class MqttImport {
 
     private Delivery resume(Link link, Subscriptions subscriptions, Saver saver) {
         Session last = saver.session();
+        if (last.connectedAt() > 0 && last.doubtedSince() == 0) {
+            last = last.doubtedSince(Math.max(1, last.caughtUpAt()));
+        }
+        saver.store(last);
         String loss = " lost the session " + clientId + ", with any messages that were waiting in it";
         if (last.topics().isEmpty()) {
-            saver.store(last);
+            saver.doubt(0);
         } else if (!link.hadSession()) {
             saver.tellOfLoss("The broker has" + loss);
         } else if (hasUnansweredConnect && !last.bookmark().showsLosses()) {
             saver.tellOfLoss("The broker may have" + loss);
-        } else {
-            saver.store(last);
         }
         hasUnansweredConnect = false;
         saver.tellOfAbsence();
@@ -213,18 +222,42 @@ public final class MqttImport {
                 || (isInherited && !target.describe().schema().isTable())) {
             subscriptions.adopt();
         }
-        subscriptions.begin(covered);
+        subscriptions.begin(covered, last.bookmark().showsLosses() && last.losingSince() == 0);
         saver.store(saver.session().with(topicsDigest, broker.digest()));
         return new Delivery(link, saver);
     }
 
+    private BrokerWitness witnessOn(Link link, Saver saver) {
+        BrokerWitness.Line line = new BrokerWitness.Line() {
+            @Override
+            public CompletableFuture<Integer> ask() {
+                unansweredAsks.incrementAndGet();
+                return link.askAboutBroker().whenComplete((qos, failure) -> unansweredAsks.set(0));
+            }
+
+            @Override
+            public void stopAsking() {
+                link.stopAskingAboutBroker();
+            }
+        };
+        boolean mayAsk = BrokerWitness.isApartFrom(topics) && unansweredAsks.get() < MOST_UNANSWERED_ASKS;
+        BrokerWitness witness = new BrokerWitness(saver, mayAsk ? line : null);
+        link.tell(witness);
+        return witness;
+    }
+
     private void read(Link link, Subscriptions subscriptions, ShareWitness witness, Delivery delivery, Saver saver) {
+        BrokerWitness brokerWitness = witnessOn(link, saver);
         boolean isAnnounced = false;
         for (boolean isDrained = false; !isStopping; isDrained = delivery.step()) {
+            brokerWitness.advance(isDrained);
             boolean isChecked = witness.advance();
-            if (subscriptions.advance(link, isDrained) && isChecked && !isAnnounced) {
+            if (!subscriptions.advance(link, isDrained) || !isChecked) {
+                continue;
+            }
+            saver.onSubscribed();
+            if (!isAnnounced) {
                 isAnnounced = true;
-                saver.onSubscribed();
                 log.accept("Reading " + String.join(", ", topics) + " into " + target.rows().stream()
                         + ", as the client " + clientId + " of MQTT " + (link.isOldVersion ? "3.1.1" : "5"));
             }

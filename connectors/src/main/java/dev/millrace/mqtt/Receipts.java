@@ -1,32 +1,47 @@
 package dev.millrace.mqtt;
 
+import dev.millrace.mqtt.Unconfirmed.Tail;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.stream.LongStream;
+import java.util.Iterator;
+import java.util.List;
 
 /** Acknowledges one connection's saved messages, all but the last, and knows which of them the broker may still send again. */
 final class Receipts {
     /** Each takes 8 bytes. */
     private static final int MOST_UNCONFIRMED = 4_000_000;
 
-    /** The steps count the packet ids from the message before these to the last of them */
+    /** @param firstPlace that of the first of them */
     @SuppressWarnings("ArrayRecordComponent") // These are never compared.
-    private record Sent(long[] fingerprints, long steps, long ping) {}
+    private record Sent(long[] fingerprints, Tail content, long firstPlace, long ping) {}
 
     private final Feed feed;
     private final ArrayDeque<Sent> unconfirmed = new ArrayDeque<>();
-    private int lastSentId;
     private long sends;
 
-    /** The fingerprint of the message whose acknowledgment is held back, or 0. */
-    private long held;
+    /** The fingerprints of the messages that are not acknowledged yet. Between saves, that is at most the last. */
+    private long[] held = {};
+
+    /** A message's place counts the packet ids up to its own, without wrapping round. */
+    private long heldPlace;
+
+    private long lastPlace;
+    private int lastId;
+    private boolean wasLastResent = true;
+
+    /** From this place on, no id is missing that a message could still come with. */
+    private long runPlace;
+
+    /** Whether an earlier connection may have saved messages that this one has yet to see again. */
+    private boolean lacksEarlier;
 
     Receipts(Feed feed) {
         this.feed = feed;
     }
 
     boolean holdsOne() {
-        return held != 0;
+        return held.length > 0;
     }
 
     /** How often it has sent some. */
@@ -39,14 +54,59 @@ final class Receipts {
         return sends - unconfirmed.size();
     }
 
-    void sendAllButLast(long[] fingerprints) {
-        send(afterHeld(Arrays.stream(fingerprints, 0, fingerprints.length - 1)));
-        held = fingerprints[fingerprints.length - 1];
+    void setLacksEarlier(boolean lacks) {
+        lacksEarlier = lacks;
+    }
+
+    /** Takes messages that are about to be saved. If the broker mixes its ids up, one that is missing may still come. */
+    void add(List<Message> messages, long[] fingerprints, boolean areMixed) {
+        add(messages, fingerprints, areMixed, false);
+    }
+
+    /** Takes messages that lie within an earlier connection's reach, and so are saved. */
+    void addSaved(List<Message> messages) {
+        add(messages, Message.fingerprintsOf(messages), false, true);
+    }
+
+    private void add(List<Message> messages, long[] fingerprints, boolean areMixed, boolean areOneRun) {
+        int at = held.length;
+        held = Arrays.copyOf(held, at + fingerprints.length);
+        System.arraycopy(fingerprints, 0, held, at, fingerprints.length);
+        for (Message message : messages) {
+            int steps = Message.stepsBetween(lastId, message.packetId());
+            // Next to a resent message, a missing id may be that of one which is yet to be resent.
+            boolean wereSkipped = areOneRun || !(areMixed || wasLastResent || message.isResent());
+            lastPlace += steps;
+            if (lastId == 0 || Message.isBackwards(steps) || (steps > 1 && !wereSkipped)) {
+                runPlace = lastPlace;
+            }
+            heldPlace = at++ == 0 ? lastPlace : heldPlace;
+            lastId = message.packetId();
+            wasLastResent = message.isResent();
+        }
+    }
+
+    /** Of all that it has taken, for the time from their save until the next. */
+    Unconfirmed describe() {
+        List<Tail> tails = new ArrayList<>(List.of(Tail.of(held)));
+        for (Iterator<Sent> earlier = unconfirmed.descendingIterator(); earlier.hasNext(); ) {
+            Tail longer = tails.get(tails.size() - 1).plus(earlier.next().content);
+            if (tails.size() == Unconfirmed.MOST_TAILS) {
+                tails.remove(tails.size() - 1);
+            }
+            tails.add(longer);
+        }
+        long firstPlace = unconfirmed.isEmpty() ? heldPlace : unconfirmed.getFirst().firstPlace;
+        return new Unconfirmed(
+                lastPlace - Math.max(firstPlace, runPlace), runPlace <= firstPlace && !lacksEarlier, tails);
+    }
+
+    void sendAllButLast() {
+        send(held.length - 1);
     }
 
     void sendHeld() {
-        send(afterHeld(LongStream.empty()));
-        held = 0;
+        send(held.length);
     }
 
     void onAnswered(long pings) {
@@ -63,7 +123,7 @@ final class Receipts {
 
     /** Whether they must be confirmed before this message ends a batch: one that may come again looks like it, or there are too many. */
     boolean standInWayOf(long fingerprint) {
-        return held == fingerprint
+        return (holdsOne() && held[0] == fingerprint)
                 || unconfirmed.stream()
                                 .mapToLong(sent -> sent.fingerprints.length)
                                 .sum()
@@ -72,29 +132,13 @@ final class Receipts {
                         .anyMatch(sent -> Arrays.stream(sent.fingerprints).anyMatch(each -> each == fingerprint));
     }
 
-    /** See {@link Bookmark#reach}, once these are saved. */
-    long reachAfter(long[] fingerprints) {
-        return unconfirmed.stream().mapToLong(Sent::steps).sum() + stepsThrough(afterHeld(Arrays.stream(fingerprints)));
-    }
-
-    private long[] afterHeld(LongStream later) {
-        return (holdsOne() ? LongStream.concat(LongStream.of(held), later) : later).toArray();
-    }
-
-    /** Only while none is held. */
-    void send(long[] fingerprints) {
-        if (fingerprints.length > 0) {
-            unconfirmed.add(new Sent(fingerprints, stepsThrough(fingerprints), feed.acknowledge(fingerprints)));
+    private void send(int count) {
+        if (count > 0) {
+            long[] first = Arrays.copyOf(held, count);
+            unconfirmed.add(new Sent(first, Tail.of(first), heldPlace, feed.acknowledge(first)));
             sends++;
-            lastSentId = Message.idIn(fingerprints[fingerprints.length - 1]);
+            held = Arrays.copyOfRange(held, count, held.length);
+            heldPlace = lastPlace;
         }
-    }
-
-    private long stepsThrough(long[] fingerprints) {
-        long steps = unconfirmed.isEmpty() ? 0 : Message.stepsBetween(lastSentId, Message.idIn(fingerprints[0]));
-        for (int at = 1; at < fingerprints.length; at++) {
-            steps += Message.stepsBetween(Message.idIn(fingerprints[at - 1]), Message.idIn(fingerprints[at]));
-        }
-        return steps;
     }
 }

@@ -1,83 +1,127 @@
 package dev.millrace.mqtt;
 
-import java.util.ArrayList;
+import dev.millrace.mqtt.Bookmark.Numbering;
+import dev.millrace.mqtt.Bookmark.Receipt;
+import dev.millrace.mqtt.Unconfirmed.Tail;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
- * Looks for the last saved message among those that a new connection begins with. The ones before it are saved too. That is sure only
- * once it has come, so they are acknowledged before that only if the broker would send no more.
+ * Says which of a new connection's first messages are proven to be saved. If the broker keeps its packet ids and counts upwards, their ids
+ * prove it. Otherwise a checksum of them all must. See journal/bugs/b1-mqtt-acknowledges-unsaved-messages.md.
  */
 final class Resumption {
-    enum Verdict {
-        /** It may be one of the saved ones. */
-        PASSED,
-
-        /** It is the last saved one. */
-        FOUND,
-
-        /** The last saved one would have come by now. */
-        BEYOND
-    }
-
     private final Bookmark saved;
-    private long[] passed = new long[1];
-    private int count;
-    private int acknowledged;
+    private boolean trustsIds;
 
-    /** The first that were passed, so that those which are acknowledged can still be saved. */
-    private final List<Message> kept = new ArrayList<>();
+    /** Whether later messages may still be proven. */
+    private boolean isOpen;
 
-    private long keptBytes;
+    private boolean hasFoundLast;
     private int lastId;
     private long steps;
 
     Resumption(Bookmark saved) {
         this.saved = saved;
+        isOpen = saved.receipt() != Receipt.SETTLED;
     }
 
-    Verdict judge(Message message) {
-        int id = message.packetId();
-        long stepsToIt = lastId == 0 ? 0 : steps + Message.stepsBetween(lastId, id);
-        long fingerprint = message.fingerprint();
-        boolean isLast = fingerprint == saved.last();
-        if (!message.isResent()
-                || stepsToIt + (isLast ? 0 : Message.stepsBetween(id, saved.lastId())) > saved.reach()) {
-            return Verdict.BEYOND;
+    /** The messages in the order in which to save them, and how many of the first are saved already. */
+    record Verdict(List<Message> messages, int savedCount) {}
+
+    /** Call it once, with all that the broker has resent before it paused. */
+    Verdict judgeFirst(List<Message> messages) {
+        trustsIds = saved.numbering() == Numbering.LASTING || (saved.idsRise() && !mayHaveBegunAtOne(messages));
+        if (trustsIds) {
+            List<Message> sorted = Resend.inTurn(messages, saved.lastId());
+            int count = countByIds(sorted);
+            // Once other messages come, the last saved one must have. Otherwise these ids may have been given out again.
+            return new Verdict(sorted, hasFoundLast || isOpen ? count : 0);
         }
-        passed = count < passed.length ? passed : Arrays.copyOf(passed, 2 * count);
-        passed[count++] = fingerprint;
-        if (keptBytes < Inbox.BATCH_BYTES) {
-            kept.add(message);
-            keptBytes += message.bytes();
+        isOpen = false;
+        int count = countByContent(messages);
+        if (count > 0 || !saved.idsRise()) {
+            return new Verdict(messages, count);
         }
-        lastId = id;
-        steps = stepsToIt;
-        return isLast ? Verdict.FOUND : Verdict.PASSED;
+        List<Message> sorted = Resend.inTurn(messages, saved.lastId());
+        count = countByContent(sorted);
+        return new Verdict(count > 0 ? sorted : messages, count);
     }
 
-    boolean hasPassedAny() {
-        return lastId != 0;
+    /** How many of the first of these are saved. After a restart, Mosquitto resends only a window at a time. */
+    int countByIds(List<Message> messages) {
+        int count = 0;
+        while (isOpen && count < messages.size()) {
+            Message message = messages.get(count);
+            int step = lastId == 0 ? 0 : Message.stepsBetween(lastId, message.packetId());
+            boolean isLast = message.fingerprint() == saved.last();
+            long stepsToLast = isLast ? 0 : Message.stepsBetween(message.packetId(), saved.lastId());
+            steps += step;
+            lastId = message.packetId();
+            boolean isSaved = message.isResent()
+                    && !Message.isBackwards(step)
+                    && steps + stepsToLast <= saved.unconfirmed().reach();
+            hasFoundLast = isSaved && isLast;
+            isOpen = isSaved && !isLast;
+            count += isSaved ? 1 : 0;
+        }
+        return count;
     }
 
-    /** The fingerprints of the next few to acknowledge. They double each time. */
-    long[] takeFew() {
-        return takeUpTo(Math.min(count, 2 * acknowledged + 1));
+    boolean isOpen() {
+        return isOpen;
     }
 
-    /** Those of all the others that were passed or found. */
-    long[] takeRest() {
-        return takeUpTo(count);
+    /** The broker has nothing more to resend. */
+    void close() {
+        isOpen = false;
     }
 
-    /** Those that were taken, as far as they are kept. */
-    List<Message> taken() {
-        return kept.subList(0, Math.min(acknowledged, kept.size()));
+    boolean hasFoundLast() {
+        return hasFoundLast;
     }
 
-    private long[] takeUpTo(int end) {
-        long[] next = Arrays.copyOfRange(passed, acknowledged, end);
-        acknowledged = end;
-        return next;
+    /** Whether a saved message may be among those that follow the proven ones. */
+    boolean leavesAny() {
+        return saved.receipt() == Receipt.HELD
+                && (!hasFoundLast || !saved.unconfirmed().isWhole());
+    }
+
+    /** Of a resent message that is not proven to be saved, whether it may be. Its number counts such messages. */
+    boolean doubts(Message message, long number) {
+        if (saved.receipt() == Receipt.SETTLED) {
+            return false;
+        } else if (!trustsIds && Message.contentIn(message.fingerprint()) == Message.contentIn(saved.last())) {
+            return true;
+        }
+        // Once half the ids have gone by, the broker has come round to those within the reach.
+        return leavesAny()
+                || (lastId == saved.lastId()
+                        && number < Message.MOST_ID / 2
+                        && saved.unconfirmed().reach() < Message.MOST_ID / 2
+                        && Message.stepsBetween(message.packetId(), saved.lastId())
+                                <= saved.unconfirmed().reach());
+    }
+
+    /** A broker that takes free ids, or numbers each connection afresh, gives out 1 first, and needs no more than may be in flight. */
+    private static boolean mayHaveBegunAtOne(List<Message> messages) {
+        return messages.stream().anyMatch(message -> message.packetId() == 1 && message.isResent())
+                && messages.stream().allMatch(message -> message.packetId() <= Link.RECEIVE_MAXIMUM);
+    }
+
+    /** If several tails fit, as with equal messages, only the shortest is sure. With no acknowledgment held, none is. */
+    private int countByContent(List<Message> messages) {
+        long[] resent = Message.fingerprintsOf(
+                messages.stream().takeWhile(Message::isResent).toList());
+        int count = Stream.concat(Stream.of(Tail.of(saved.last())), saved.unconfirmed().tails().stream())
+                .filter(tail -> saved.receipt() == Receipt.HELD && tail.count() <= resent.length)
+                .filter(tail -> tail.equals(Tail.of(Arrays.copyOf(resent, tail.count()))))
+                .mapToInt(Tail::count)
+                .findFirst()
+                .orElse(0);
+        hasFoundLast = count > 0;
+        lastId = hasFoundLast ? Message.idIn(resent[count - 1]) : 0;
+        return count;
     }
 }

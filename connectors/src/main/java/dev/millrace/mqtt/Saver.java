@@ -29,9 +29,9 @@ import java.util.regex.Pattern;
  *
  * <p>The rejected ones are written first, under a position of their own, and are passed over if they are read again in the same way.
  *
- * <pre>position in the companion = number of the last message that was judged " " detail of its {@link Reading} " " position of the batch</pre>
+ * <pre>position in the companion = number of the last message that was judged " " detail of its {@link Reading} " " digest of the batch's position</pre>
  */
-final class Saver implements Delivery.Ledger {
+final class Saver implements Delivery.Ledger, BrokerWitness.Ledger {
     private static final Pattern JUDGED = Pattern.compile("(\\d{1,18}) (\\d{1,9}) (.*)");
 
     /** @param number as in a {@link Bookmark}. At QoS 0 it is above all others */
@@ -67,7 +67,8 @@ final class Saver implements Delivery.Ledger {
         loadPositions();
     }
 
-    Session session() {
+    @Override
+    public Session session() {
         return session;
     }
 
@@ -90,28 +91,42 @@ final class Saver implements Delivery.Ledger {
         subscriptions.noteAnswers();
         List<Numbered> fresh = new ArrayList<>();
         long number = bookmark().count();
+        boolean hasUnkept = false;
         for (Message message : messages) {
             number += message.isKeptByBroker() ? 1 : 0;
-            if (!subscriptions.isRetainedAgain(message)) {
+            if (!subscriptions.isNoRow(message)) {
+                hasUnkept |= !message.isKeptByBroker() && !message.isRetained();
                 fresh.add(new Numbered(message, message.isKeptByBroker() ? number : Long.MAX_VALUE));
             }
         }
-        boolean hasUnkept = messages.stream().anyMatch(message -> !message.isKeptByBroker() && !message.isRetained());
         write(fresh, (hasUnkept ? session.withUnkeptAt(savedAt) : session).with(next));
     }
 
+    /** While there is a doubt, the earlier time stays, since a restart of the broker is judged by it. */
     @Override
     public void onHeardAsOf(long time) {
-        session = session.connectedAt(time);
+        if (session.doubtedSince() == 0) {
+            session = session.connectedAt(time);
+        }
+    }
+
+    @Override
+    public void doubt(long since) {
+        store(session.doubtedSince(since));
+    }
+
+    @Override
+    public void tellOfDoubt(String what) {
+        tellOfLoss(what, session.doubtedSince());
+        store(session);
     }
 
     /** Call it for each new connection. */
     void tellOfAbsence() {
         long connectedAt = savedAt;
         if (session.expectsUnkept()) {
-            tellOfLoss(
-                    "Messages have been coming at QoS 0. Any that were published while the connector was away are lost",
-                    session.connectedAt());
+            tell("Messages have been coming at QoS 0. Any that were published while the connector was away are lost");
+            report(session.connectedAt());
         }
         onHeardAsOf(connectedAt);
     }
@@ -131,17 +146,20 @@ final class Saver implements Delivery.Ledger {
 
     @Override
     public void tellOfLoss(String what) {
-        subscriptions.onLoss();
-        if (!isSubscribed && session.losingSince() == 0) {
-            store(session);
-            session = session.losingSince(savedAt);
-        }
         tellOfLoss(what, bookmark().completeAt());
     }
 
+    /** The report also covers any doubt. */
     private void tellOfLoss(String what, long since) {
+        subscriptions.onLoss();
+        // While there was a doubt, the subscriptions may only have been taken on trust.
+        if ((!isSubscribed || session.doubtedSince() > 0) && session.losingSince() == 0) {
+            store(session);
+            session = session.losingSince(savedAt);
+        }
         tell(what);
-        report(since);
+        report(session.doubtedSince() == 0 ? since : Math.min(since, session.doubtedSince()));
+        session = session.doubtedSince(0);
     }
 
     private void report(long since) {
@@ -205,7 +223,7 @@ final class Saver implements Delivery.Ledger {
         }
         EncodedRows reasons = batch.rejected;
         if (reasons.rowCount() > 0) {
-            String judged = lastNumber + " " + batch.reading.detail() + " " + position;
+            String judged = lastNumber + " " + batch.reading.detail() + " " + Session.digestOf(position);
             writer.whileBusy(() -> Attempts.await(rejected.move(reasons, judged)));
             shortfall.onRejected(reasons.rowCount());
         }
@@ -255,6 +273,6 @@ final class Saver implements Delivery.Ledger {
         if (!judged.matches() || Integer.parseInt(judged.group(2)) != reading.detail()) {
             return 0;
         }
-        return judged.group(3).equals(position) ? Long.MAX_VALUE : Long.parseLong(judged.group(1));
+        return judged.group(3).equals(Session.digestOf(position)) ? Long.MAX_VALUE : Long.parseLong(judged.group(1));
     }
 }

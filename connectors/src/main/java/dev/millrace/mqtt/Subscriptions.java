@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Subscribes on one connection. A broker that has a session may still lack its subscriptions, so every connection asks for them all.
  * In MQTT 3.1.1 that brings the retained messages again, so the stream remembers which subscriptions have had theirs. They can also fill
- * the broker's queue, so there a subscription is not asked for again if a live message shows that it exists.
+ * the broker's queue, so there a subscription is not asked for again if a live message shows that it exists, or the
+ * packet id of a {@link BrokerWitness}'s answer shows that the session is the same.
  *
  * <pre>position of each subscription that the session has = stage " " outline of its filter
  * position of one that a wider one has replaced = "ENDED " its filter</pre>
@@ -98,11 +99,18 @@ final class Subscriptions {
 
     private long beganAtNanos;
     private boolean hasHadLoss;
+    private boolean idsShowLosses;
+
+    /** Whether the broker's next packet id has shown the session. If the broker has restarted too, its witness tells of a loss. */
+    private boolean isSameSession;
+
+    private final boolean hasWitness;
 
     /** Reads what the stream remembers. */
     Subscriptions(Target target, String clientId, List<String> topics) {
         Source.Destination stream = target.rows();
         isTable = target.describe().schema().isTable();
+        hasWitness = BrokerWitness.isApartFrom(topics);
         prefix = "mqtt-topic:" + Session.digestOf(clientId) + ":";
         Map<String, Source> stored = new HashMap<>();
         for (String name = stream.sourceAfter(prefix); name.startsWith(prefix); name = stream.sourceAfter(name)) {
@@ -177,7 +185,8 @@ final class Subscriptions {
     }
 
     /** Call it once, before the first message is saved, with the topics that wider ones replace. */
-    void begin(List<String> covered) {
+    void begin(List<String> covered, boolean idsShowLosses) {
+        this.idsShowLosses = idsShowLosses;
         beganAtNanos = System.nanoTime();
         List<Entry> added = new ArrayList<>(bySource.values());
         added.removeIf(entry -> entry.stage != Stage.NONE);
@@ -207,8 +216,9 @@ final class Subscriptions {
                 mayEnd &= !(mustWait && entry.text != null && entry.answer == null && replacesAny(entry));
                 continue;
             }
-            if (link.isOldVersion && canBeProven(entry, entry.text) && (entry.hasLiveMessage || awaitsProof)) {
-                isKnown &= entry.hasLiveMessage;
+            boolean isProven = entry.hasLiveMessage || (isSameSession && !hasHadLoss);
+            if (link.isOldVersion && canBeProven(entry, entry.text) && (isProven || awaitsProof)) {
+                isKnown &= isProven;
             } else {
                 entry.hasHadRetained = entry.stage == Stage.READ;
                 entry.answer = link.subscribe(entry.text, isTable && entry.stage == Stage.ASKED);
@@ -262,8 +272,12 @@ final class Subscriptions {
         return hasAll;
     }
 
-    /** Call it once for each message. Returns whether it is a retained one that has been read before. */
-    boolean isRetainedAgain(Message message) {
+    /** Call it once for each message. Returns whether it is a retained one that has been read before, or the witness's. */
+    boolean isNoRow(Message message) {
+        if (hasWitness && BrokerWitness.isAnswer(message)) {
+            isSameSession |= idsShowLosses && message.isKeptByBroker() && BrokerWitness.namesMosquitto(message);
+            return true;
+        }
         for (Entry entry : bySource.values()) {
             if (message.isRetained() && entry.hasHadRetained && entry.filter.matches(message.topic())) {
                 return true;

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
@@ -34,6 +35,15 @@ final class ModelBroker implements Feed {
     private final IdentityHashMap<byte[], Integer> numbers = new IdentityHashMap<>();
     private final BitSet usedIds = new BitSet();
     int mostInATake = 20_000;
+
+    /** Whether it sends and resends in any order, as Artemis does. */
+    boolean shuffles;
+
+    /** Whether it numbers messages as it sends them, from 1 on each connection, as RabbitMQ does. */
+    boolean renumbers;
+
+    boolean readsWholeWrites;
+    private int lastSentId;
     private int lastId;
     private long pings;
 
@@ -64,10 +74,13 @@ final class ModelBroker implements Feed {
 
     /** The last connection ends in the middle of its unread acknowledgments. */
     void connect() {
-        long sent = unread.stream().mapToLong(each -> each.length).sum();
+        long sent = unread.stream()
+                .limit(readsWholeWrites ? random.nextInt(unread.size() + 1) : unread.size())
+                .mapToLong(each -> each.length)
+                .sum();
         unread.stream()
                 .flatMapToLong(Arrays::stream)
-                .limit(random.nextBoolean() ? 0 : random.nextLong(sent + 1))
+                .limit(readsWholeWrites ? sent : random.nextBoolean() ? 0 : random.nextLong(sent + 1))
                 .forEach(this::read);
         unread.clear();
         toClient.clear();
@@ -77,8 +90,9 @@ final class ModelBroker implements Feed {
         while (hasRestarted && inFlight.size() > window) {
             queued.addFirst(inFlight.removeLast());
         }
-        inFlight.forEach(this::send);
-        sendUpTo(countsUp && !hasRestarted ? Integer.MAX_VALUE : window);
+        lastSentId = 0;
+        sendAll(new ArrayList<>(inFlight));
+        sendUpTo(countsUp && !hasRestarted && !shuffles && !renumbers ? Integer.MAX_VALUE : window);
     }
 
     @Override
@@ -115,25 +129,38 @@ final class ModelBroker implements Feed {
     }
 
     private void read(long fingerprint) {
-        int id = inFlight.remove().id;
-        if (id != Message.idIn(fingerprint)) {
+        int id = Message.idIn(fingerprint);
+        if (shuffles ? !inFlight.removeIf(each -> each.id == id) : inFlight.remove().id != id) {
             throw new AssertionError("acknowledgments are out of order");
         }
         usedIds.clear(id);
     }
 
     private void sendUpTo(int most) {
+        List<Kept> due = new ArrayList<>();
         while (inFlight.size() < most && !queued.isEmpty()) {
             Kept next = queued.remove();
             next.id = countsUp ? next.id : usedIds.nextClearBit(1);
             usedIds.set(next.id);
             inFlight.add(next);
             numbers.put(next.payload, next.number);
-            send(next);
+            due.add(next);
         }
+        sendAll(due);
+    }
+
+    private void sendAll(List<Kept> messages) {
+        for (int at = 1; shuffles && at < messages.size(); at++) {
+            Collections.swap(messages, at, random.nextInt(at + 1));
+        }
+        messages.forEach(this::send);
     }
 
     private void send(Kept message) {
+        if (renumbers) {
+            lastSentId = lastSentId % Message.MOST_ID + 1;
+            message.id = lastSentId;
+        }
         toClient.add(new Message("meters/1", message.payload, message.id, message.wasSent, false));
         message.wasSent = true;
     }

@@ -1,0 +1,36 @@
+# B1: `mqtt in` acknowledged messages that it had never saved
+
+**Found by** a model that tried other brokers than Mosquitto (`mqtt-acknowledges-unsaved-messages.py`, `mqtt-resends-by-topic-lose-a-message.py`, `mqtt-drop-shows-no-gap.py`). The fix of [G3](g3-mqtt-messages-count-twice.md) had caused it.
+
+**How it showed.** On Artemis, five kills lost 1,461 of 30,000 messages. On RabbitMQ, four kills repeated 21 of 3,000, and 990 messages expired untold.
+
+**Cause.** Whatever was resent before the last saved message was taken as saved, and one id out of turn stretched that over a whole round of ids. A bare client showed what the brokers do:
+
+| | Mosquitto 2.0.11 | Artemis 2.57 | RabbitMQ 4 |
+|---|---|---|---|
+| Numbers a message | As it queues it | As it sends it, on a thread for each filter | As it sends it |
+| A resent message's id | The same | The same, also after a restart | From 1 again |
+| Order of a resend | As before | Mixed across filters | As before |
+| In flight | The whole backlog | As asked | 10 |
+
+**Fix.** A message is acknowledged unsaved only with one of two proofs. Any other is saved, and a notice says how many may count twice.
+
+- **By id**, if the broker counts upwards. The stored reach now holds only ids that are saved or were skipped. A new connection gathers the resend, and sorts the unbroken run that ends at the last saved message to the front. `Turns` sorts later messages too, so that the saved ids stay one run.
+- **By content**, if id 1 is resent and the broker has not shown that its ids last. The position holds a count and a checksum for up to four last parts of the unconfirmed messages, one for each write of acknowledgments. The shortest that fits the start of the resend is saved.
+
+The guess that acknowledged a doubling number of messages, and kept 4 MiB of them in case it was wrong, is gone. Losses that no id shows are in [G33](g33-brokers-loss-that-no-id-shows.md).
+
+| Option | Why not |
+|---|---|
+| Store each unconfirmed message's fingerprint | A position has 256 characters, and a batch up to 20,000 messages. In Mosquitto's backlog, millions are unconfirmed |
+| Spread them over many positions | About 70 more requests for a full batch, and a second round trip for every batch |
+| Batches so small that their fingerprints fit | About 12 messages for each round trip |
+| Pass over nothing once ids go backwards | It loses nothing, but Artemis would repeat a batch at most kills |
+
+**Wrong guesses.** Only resends were thought to be mixed. But Artemis mixes first sends too, which showed as 43 million skipped ids in one notice, and as 133 repeats in 30,000. A gap between two first sends had counted as a drop, so a kill there could still have lost a message. `Turns` came of that.
+
+**What the proofs assume.** A broker that has counted upwards goes on doing so. One that both reuses ids and mixes its resend could send new messages that equal the acknowledged ones in id and content, in just their places. It then sends the same packets as one that has read no acknowledgment.
+
+**Cost.** A new connection waits up to 0.5 s after the last resent message, and as long at its first missing id. It may hold 32 MiB more meanwhile.
+
+**Tests.** `DeliveryTest.whateverOrderAndIdsAResendHasNothingIsLostAndEachRepeatIsTold` kills the connector against models of each kind. `KeptPositionsTest.mqttInPassesOverWhatWasSavedAndIsResent` starts from a position of 0.5.0.
