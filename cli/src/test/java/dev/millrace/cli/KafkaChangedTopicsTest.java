@@ -32,6 +32,26 @@ class KafkaChangedTopicsTest extends KafkaFixture {
                 .contains("compaction may have deleted rows of pulses");
     }
 
+    @ParameterizedTest
+    @CsvSource({"STREAM, blips, (id BIGINT), compaction may have deleted rows", "TABLE, posts, (id BIGINT PRIMARY KEY), may keep rows"})
+    void alsoIfThePolicyCameAndWentWhileItWasAway(String kind, String name, String columns, String loss) throws Exception {
+        client.sql("CREATE " + kind + " " + name + " " + columns);
+        KafkaBroker.create(admin, KafkaBroker.cleanedAtOnce(name, "delete", Map.of("delete.retention.ms", "1")));
+        send(name, 0, "0", "{\"id\": 0}");
+        connector("in", name, "--topic=" + name);
+        await(() -> Logs.sizeOf(client, name) == 1);
+        stopConnectors();
+        KafkaBroker.setPolicy(admin, name, "compact");
+        awaitCompaction(name, 1, () -> send(name, 0, "1", "{\"id\": 1}"));
+        KafkaBroker.setPolicy(admin, name, "delete");
+
+        try (ChildJvm connector = connector("in", name, "--topic=" + name)) {
+            connectors.remove(connector);
+            await(() -> Logs.sizeOf(client, name) > 1 || connector.output().contains("--skip-lost"));
+            assertThat(connector.output()).contains(loss);
+        }
+    }
+
     @Test
     void alsoIfItsLagHasBeenRaisedSince() throws Exception {
         client.sql("CREATE STREAM surges (id BIGINT)");

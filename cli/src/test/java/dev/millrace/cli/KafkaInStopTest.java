@@ -314,10 +314,10 @@ class KafkaInStopTest extends KafkaFixture {
         await(() -> Logs.sizeOf(client, "regions") == 3);
     }
 
-    /** A transaction's marker stands in for what compaction deleted, since the connector cannot tell them apart. */
+    /** Markers and aborted messages leave holes too, and are still there. */
     @ParameterizedTest
     @CsvSource({"compacted_at_once, 0", "kept_long, 3600000"})
-    void aHoleThatCompactionMayHaveMadeStopsAStream(String name, String lagMs) throws Exception {
+    void theHolesOfTransactionsInACompactedTopicAreNoLoss(String name, String lagMs) throws Exception {
         client.sql("CREATE STREAM " + name + " (id BIGINT)");
         KafkaBroker.create(
                 admin,
@@ -329,17 +329,11 @@ class KafkaInStopTest extends KafkaFixture {
         stopConnectors();
         try (KafkaProducer<String, String> producer = broker.producer(Map.of("transactional.id", name))) {
             producer.initTransactions();
-            transact(producer, new TopicPartition(name, 0), false, "{\"id\": 2}");
+            transact(producer, new TopicPartition(name, 0), false, "{\"id\": 2}" + " ".repeat(600_000), "{}" + " ".repeat(600_000));
             transact(producer, new TopicPartition(name, 0), true, "{\"id\": 3}");
         }
 
-        if (lagMs.equals("0")) {
-            connector("in", name, "--topic=" + name).assertExits(1, "compaction may have deleted rows of " + name);
-            stopConnectors();
-            connector("in", name, "--topic=" + name, "--skip-lost");
-        } else {
-            connector("in", name, "--topic=" + name);
-        }
+        connector("in", name, "--topic=" + name);
         await(() -> Logs.sizeOf(client, name) == 2);
         assertThat(Logs.column(client, name, "id")).containsExactly(1L, 3L);
     }

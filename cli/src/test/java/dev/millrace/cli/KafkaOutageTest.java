@@ -119,7 +119,7 @@ class KafkaOutageTest {
         }
     }
 
-    /** Where compaction ended cannot be asked of a partition that has no leader. Later no broker can say the policy. */
+    /** A partition that has no leader can be asked nothing, and later no broker can. */
     @Test
     void aPolicyThatChangesWhileABrokerIsDownHoldsNoOtherPartitionUp() throws Exception {
         try (KafkaBroker broker = new KafkaBroker(dir, port + 2);
@@ -135,19 +135,12 @@ class KafkaOutageTest {
                     .get();
             try (ChildJvm in = startConnector(broker)) {
                 awaitRows(1, in);
-                String source = "kafka:" + KafkaBroker.idOf(admin, "t");
                 kill(second);
                 awaitOneBroker(admin);
                 KafkaBroker.setPolicy(admin, "t", "delete");
-                while (!client.position("s", source + ":0:compacted").join().equals("0")) {
-                    assertThat(in.output()).doesNotContain("listOffsets");
-                    in.assertAlive();
-                    Thread.sleep(50);
-                }
                 send(producer, 0, 1).get();
                 awaitRows(2, in);
-                assertThat(client.position("s", source + ":1:compacted").join())
-                        .isEqualTo(Long.toString(Long.MAX_VALUE));
+                assertThat(in.output()).doesNotContain("listOffsets");
 
                 broker.killAndRestart();
                 second.start();

@@ -9,6 +9,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -69,6 +70,10 @@ public final class Brokers {
 
     Admin admin() {
         return Admin.create(settings);
+    }
+
+    HoleScan holeScan(SourceTopic topic) {
+        return new HoleScan(topic, new AdminClientConfig(settings));
     }
 
     KafkaConsumer<byte[], byte[]> consumer(int partitions) {

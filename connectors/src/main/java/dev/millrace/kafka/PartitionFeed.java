@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -144,13 +143,20 @@ final class PartitionFeed {
         return next < messages.size();
     }
 
-    /** The first offset from {@code from} on, and before {@code after}, that gave no message. Call it before they are taken. */
-    OptionalLong firstHole(List<ConsumerRecord<byte[], byte[]>> fetched, long from, Mark after) {
+    /** The offsets from {@code from} on, and before {@code after}, that gave no message. Call it before they are taken. */
+    List<Hole> holes(List<ConsumerRecord<byte[], byte[]>> fetched, long from, Mark after) {
+        List<Hole> holes = new ArrayList<>();
         long expected = Math.max(from, end.offset());
         for (ConsumerRecord<byte[], byte[]> message : fetched) {
-            expected += message.offset() == expected ? 1 : 0;
+            if (message.offset() > expected) {
+                holes.add(new Hole(expected, message.offset()));
+            }
+            expected = Math.max(expected, message.offset() + 1);
         }
-        return expected < after.offset() ? OptionalLong.of(expected) : OptionalLong.empty();
+        if (expected < after.offset()) {
+            holes.add(new Hole(expected, after.offset()));
+        }
+        return holes;
     }
 
     /** Whether its first message is ready for its turn. */

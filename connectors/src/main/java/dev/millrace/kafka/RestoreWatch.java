@@ -23,7 +23,7 @@ final class RestoreWatch {
     private final KafkaConsumer<byte[], byte[]> reader;
     private final KafkaConsumer<byte[], byte[]> scout;
     private final LastMessages stored;
-    private final CompactedOffsets compacted;
+    private final HoleScan holes;
     private final Map<TopicPartition, Print> fetched = new HashMap<>();
     private final Set<TopicPartition> checked = new HashSet<>();
     private List<? extends Metric> connectionCounts = List.of();
@@ -34,8 +34,8 @@ final class RestoreWatch {
             KafkaConsumer<byte[], byte[]> reader,
             KafkaConsumer<byte[], byte[]> scout,
             LastMessages stored,
-            CompactedOffsets compacted) {
-        this.compacted = compacted;
+            HoleScan holes) {
+        this.holes = holes;
         this.scout = scout;
         this.stored = stored;
         this.reader = reader;
@@ -130,7 +130,8 @@ final class RestoreWatch {
             Print there = found.get(partition);
             // A marker or an aborted message leaves a hole, but so does compaction.
             boolean isHole = there == null || there.offset() != print.offset();
-            if (isHole ? !compacted.include(partition, print.offset()) : !print.equals(there)) {
+            Map<TopicPartition, List<Hole>> hole = Map.of(partition, List.of(new Hole(print.offset(), print.offset() + 1)));
+            if (isHole ? holes.firstDeleted(hole).isEmpty() : !print.equals(there)) {
                 differing.add(partition);
             }
         });

@@ -121,11 +121,6 @@ final class StreamWriter {
         return new Source(rows, source + ":keys-settled");
     }
 
-    /** For {@link CompactedOffsets}. */
-    Source compactedUpTo(int partition) {
-        return new Source(rows, source + ":" + partition + ":compacted");
-    }
-
     /** For a {@link LeastSetting}. */
     Source sparedFor() {
         return new Source(rows, source + ":spared-for");

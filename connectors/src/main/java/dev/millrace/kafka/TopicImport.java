@@ -32,8 +32,9 @@ public record TopicImport(
                         SourceTopic source = SourceTopic.find(admin, topic);
                         StreamWriter writer = new StreamWriter(source, target, skipsLost);
                         try (KafkaConsumer<byte[], byte[]> consumer = brokers.consumer(source.partitionCount());
-                                KafkaConsumer<byte[], byte[]> scout = brokers.scout(source.partitionCount())) {
-                            new TopicReader(this, source, consumer, scout, writer, log)
+                                KafkaConsumer<byte[], byte[]> scout = brokers.scout(source.partitionCount());
+ HoleScan holes = brokers.holeScan(source)) {
+                            new TopicReader(this, source, consumer, scout, holes, writer, log)
                                     .run(brokers.hasGroup(), () -> last.set(writer));
                         }
                     }

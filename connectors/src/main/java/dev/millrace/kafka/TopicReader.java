@@ -44,7 +44,7 @@ final class TopicReader {
     private final StreamWriter writer;
     private final Consumer<String> log;
     private final RestoreWatch restores;
-    private final CompactedOffsets compacted;
+    private final HoleScan holeScan;
     private final KeyMoves keyMoves;
 
     /** By partition. */
@@ -65,8 +65,8 @@ final class TopicReader {
     /** Null unless it fills a table. */
     private @Nullable TombstoneWatch tombstones;
 
-    /** Null if it fills a table. */
-    private @Nullable CompactionWatch compaction;
+    /** The offsets that had been written by the last report of deleted ones, which covers them all. */
+    private final Map<TopicPartition, Long> toldUpTo = new HashMap<>();
 
     private long keysMoveUntilNanos = System.nanoTime();
     private long recheckedAtNanos = System.nanoTime();
@@ -79,6 +79,7 @@ final class TopicReader {
             SourceTopic topic,
             KafkaConsumer<byte[], byte[]> consumer,
             KafkaConsumer<byte[], byte[]> scout,
+            HoleScan holeScan,
             StreamWriter writer,
             Consumer<String> log) {
         this.job = job;
@@ -87,9 +88,9 @@ final class TopicReader {
         this.scout = scout;
         this.writer = writer;
         this.log = log;
-        compacted = new CompactedOffsets(topic, writer::compactedUpTo);
+        this.holeScan = holeScan;
         keyMoves = new KeyMoves(writer.keysSettled(), feeds);
-        restores = new RestoreWatch(consumer, scout, writer.lastMessages(), compacted);
+        restores = new RestoreWatch(consumer, scout, writer.lastMessages(), holeScan);
     }
 
     /**
@@ -147,19 +148,12 @@ final class TopicReader {
         }
         Schema schema = writer.stream().schema();
         described = schema;
-        compacted.load(feeds.size());
         keyMoves.load();
         tombstones = schema.isTable()
                 ? TombstoneWatch.load(topic, writer.readThrough(), writer.sparedFor(), isNew, writer::clusterTimeMs)
                 : null;
-        compaction = schema.isTable()
-                ? null
-                : new CompactionWatch(topic, compacted, writer.sparedFor(), writer::clusterTimeMs);
         markNewPartitions();
         writer.adoptTopic();
-        if (compaction != null) {
-            compaction.follow(topic.firstPartitions(feeds.size()), writer::mark);
-        }
         Watermark rule = schema.watermark();
         progress = rule == null ? null : Progress.of(rule, feeds);
         mergeAfresh();
@@ -249,11 +243,8 @@ final class TopicReader {
                 recheckedAtNanos = System.nanoTime();
                 report(showsProgress);
                 noteWrittenEnds(partitions);
-                writer.whileBusy(compacted::follow);
                 if (tombstones != null) {
                     tombstones.follow(topic.firstPartitions(feeds.size()), writer::mark);
-                } else if (compaction != null) {
-                    compaction.follow(topic.firstPartitions(feeds.size()), writer::mark);
                 }
             }
         }
@@ -328,6 +319,7 @@ final class TopicReader {
     }
 
     private boolean write(ConsumerRecords<byte[], byte[]> polled, List<TopicPartitionInfo> partitions) {
+        checkHoles(polled);
         StreamDescription stream = writer.stream();
         Schema schema = stream.schema();
         described = schema;
@@ -336,9 +328,6 @@ final class TopicReader {
         long nowNanos = System.nanoTime();
         polled.nextOffsets().forEach((partition, next) -> {
             PartitionFeed feed = feeds.get(partition.partition());
-            long untoldFrom = compaction == null ? 0 : compaction.toldUpTo(partition);
-            feed.firstHole(polled.records(partition), untoldFrom, Mark.of(next))
-                    .ifPresent(offset -> onHole(feed, offset));
             feed.take(job.decode(polled.records(partition), schema), Mark.of(next), schema, watermark, nowMs, nowNanos);
         });
         feeds.forEach(feed -> feed.endOverdueDoubt(nowNanos));
@@ -367,21 +356,36 @@ final class TopicReader {
         }
     }
 
-    private void onHole(PartitionFeed feed, long offset) {
-        if (tombstones != null && compacted.include(feed.partition, offset) && tombstones.mayHaveMissedAny()) {
+    /** A table loses nothing to compaction, unless a tombstone may have gone too. */
+    private void checkHoles(ConsumerRecords<byte[], byte[]> polled) {
+        Map<TopicPartition, List<Hole>> holes = new HashMap<>();
+        polled.nextOffsets()
+                .forEach((partition, next) -> holes.put(
+                        partition,
+                        feeds.get(partition.partition())
+                                .holes(polled.records(partition), toldUpTo.getOrDefault(partition, 0L), Mark.of(next))));
+        holes.values().removeIf(List::isEmpty);
+        if (!holes.isEmpty() && (tombstones == null || tombstones.mayHaveMissedAny())) {
+            writer.whileBusy(() -> holeScan.firstDeleted(holes).forEach(this::onCompacted));
+        }
+    }
+
+    private void onCompacted(TopicPartition partition, long offset) {
+        if (tombstones != null) {
             onLoss(
-                    "Kafka has compacted " + feed.partition
-                            + " where it lay unread for longer than delete.retention.ms, so " + job.stream()
-                            + " may keep rows that were deleted, until it is created again",
+                    "Kafka has compacted " + partition + " where it lay unread for longer than delete.retention.ms, so "
+                            + job.stream() + " may keep rows that were deleted, until it is created again",
                     "what is left");
             tombstones.startAfresh();
+            return;
         }
-        String doubt = compaction == null ? null : compaction.doubtAbout(feed.partition, offset);
-        if (compaction != null && doubt != null) {
-            String loss = feed.partition + " has a hole at offset " + offset
-                    + ", where compaction may have deleted rows of " + job.stream() + ". " + doubt;
-            compaction.skip(feed.partition, () -> onLoss(loss, "what is left"));
-        }
+        Map<TopicPartition, Long> end =
+                Topics.endOffsets(topic.admin(), List.of(partition), IsolationLevel.READ_UNCOMMITTED);
+        onLoss(
+                partition + " no longer has offset " + offset + ", so compaction may have deleted rows of "
+                        + job.stream() + ". For the future, raise min.compaction.lag.ms, or set cleanup.policy to delete",
+                "what is left");
+        toldUpTo.putAll(end);
     }
 
     private void report(boolean showsProgress) {

@@ -64,17 +64,6 @@ final class Topics {
         return setting(admin, topic, TopicConfig.CLEANUP_POLICY_CONFIG);
     }
 
-    static boolean isCompacted(Admin admin, String topic) {
-        return cleanupPolicy(admin, topic).contains(TopicConfig.CLEANUP_POLICY_COMPACT);
-    }
-
-    /** The offset of the first message or marker that has this time or a later one, or -1. */
-    static long firstOffsetSince(Admin admin, TopicPartition partition, long timeMs) {
-        return Brokers.await(admin.listOffsets(Map.of(partition, OffsetSpec.forTimestamp(timeMs)))
-                        .partitionResult(partition))
-                .offset();
-    }
-
     static String setting(Admin admin, String topic, String name) {
         ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
         return Objects.requireNonNull(
