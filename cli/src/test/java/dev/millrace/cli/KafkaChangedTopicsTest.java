@@ -33,8 +33,12 @@ class KafkaChangedTopicsTest extends KafkaFixture {
     }
 
     @ParameterizedTest
-    @CsvSource({"STREAM, blips, (id BIGINT), compaction may have deleted rows", "TABLE, posts, (id BIGINT PRIMARY KEY), may keep rows"})
-    void alsoIfThePolicyCameAndWentWhileItWasAway(String kind, String name, String columns, String loss) throws Exception {
+    @CsvSource({
+        "STREAM, blips, (id BIGINT), compaction may have deleted rows",
+        "TABLE, posts, (id BIGINT PRIMARY KEY), may keep rows"
+    })
+    void alsoIfThePolicyCameAndWentWhileItWasAway(String kind, String name, String columns, String loss)
+            throws Exception {
         client.sql("CREATE " + kind + " " + name + " " + columns);
         KafkaBroker.create(admin, KafkaBroker.cleanedAtOnce(name, "delete", Map.of("delete.retention.ms", "1")));
         send(name, 0, "0", "{\"id\": 0}");

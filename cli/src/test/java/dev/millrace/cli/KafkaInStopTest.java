@@ -329,7 +329,12 @@ class KafkaInStopTest extends KafkaFixture {
         stopConnectors();
         try (KafkaProducer<String, String> producer = broker.producer(Map.of("transactional.id", name))) {
             producer.initTransactions();
-            transact(producer, new TopicPartition(name, 0), false, "{\"id\": 2}" + " ".repeat(600_000), "{}" + " ".repeat(600_000));
+            transact(
+                    producer,
+                    new TopicPartition(name, 0),
+                    false,
+                    "{\"id\": 2}" + " ".repeat(600_000),
+                    "{}" + " ".repeat(600_000));
             transact(producer, new TopicPartition(name, 0), true, "{\"id\": 3}");
         }
 

@@ -81,7 +81,11 @@ class KeptPositionsTest extends KafkaFixture {
     void mqttInPassesOverWhatWasSavedAndIsResent() throws Exception {
         assumeTrue(Mosquitto.isInstalled());
         client.sql("CREATE STREAM held (n BIGINT)");
-        restore("0.5.0", "held", Long.toString(HELD_CREATED_AT), Long.toString(client.describe("held").createdAt()));
+        restore(
+                "0.5.0",
+                "held",
+                Long.toString(HELD_CREATED_AT),
+                Long.toString(client.describe("held").createdAt()));
         try (Mosquitto mosquitto = Mosquitto.withDefaults(dir, FreePorts.inARow(1))) {
             mosquitto.beginSession("site", "meters/#");
             mosquitto.publish("meters/1", "{\"n\": 1}", "bad", "{\"n\": 2}", "{\"n\": 3}");

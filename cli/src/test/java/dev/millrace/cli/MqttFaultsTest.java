@@ -169,7 +169,8 @@ class MqttFaultsTest extends MqttFixture {
         broker = new Mosquitto(
                 dir,
                 FreePorts.inARow(1),
-                "sys_interval 1\npersistence true\npersistence_location " + Files.createTempDirectory(dir, "save") + "/");
+                "sys_interval 1\npersistence true\npersistence_location " + Files.createTempDirectory(dir, "save")
+                        + "/");
         String stream = create("crashed");
         ChildJvm connector = reading(stream, broker.url());
         connector.stop();

@@ -130,7 +130,8 @@ final class RestoreWatch {
             Print there = found.get(partition);
             // A marker or an aborted message leaves a hole, but so does compaction.
             boolean isHole = there == null || there.offset() != print.offset();
-            Map<TopicPartition, List<Hole>> hole = Map.of(partition, List.of(new Hole(print.offset(), print.offset() + 1)));
+            Map<TopicPartition, List<Hole>> hole =
+                    Map.of(partition, List.of(new Hole(print.offset(), print.offset() + 1)));
             if (isHole ? holes.firstDeleted(hole).isEmpty() : !print.equals(there)) {
                 differing.add(partition);
             }

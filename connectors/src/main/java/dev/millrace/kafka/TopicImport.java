@@ -33,7 +33,7 @@ public record TopicImport(
                         StreamWriter writer = new StreamWriter(source, target, skipsLost);
                         try (KafkaConsumer<byte[], byte[]> consumer = brokers.consumer(source.partitionCount());
                                 KafkaConsumer<byte[], byte[]> scout = brokers.scout(source.partitionCount());
- HoleScan holes = brokers.holeScan(source)) {
+                                HoleScan holes = brokers.holeScan(source)) {
                             new TopicReader(this, source, consumer, scout, holes, writer, log)
                                     .run(brokers.hasGroup(), () -> last.set(writer));
                         }

@@ -363,7 +363,10 @@ final class TopicReader {
                 .forEach((partition, next) -> holes.put(
                         partition,
                         feeds.get(partition.partition())
-                                .holes(polled.records(partition), toldUpTo.getOrDefault(partition, 0L), Mark.of(next))));
+                                .holes(
+                                        polled.records(partition),
+                                        toldUpTo.getOrDefault(partition, 0L),
+                                        Mark.of(next))));
         holes.values().removeIf(List::isEmpty);
         if (!holes.isEmpty() && (tombstones == null || tombstones.mayHaveMissedAny())) {
             writer.whileBusy(() -> holeScan.firstDeleted(holes).forEach(this::onCompacted));
@@ -383,7 +386,8 @@ final class TopicReader {
                 Topics.endOffsets(topic.admin(), List.of(partition), IsolationLevel.READ_UNCOMMITTED);
         onLoss(
                 partition + " no longer has offset " + offset + ", so compaction may have deleted rows of "
-                        + job.stream() + ". For the future, raise min.compaction.lag.ms, or set cleanup.policy to delete",
+                        + job.stream()
+                        + ". For the future, raise min.compaction.lag.ms, or set cleanup.policy to delete",
                 "what is left");
         toldUpTo.putAll(end);
     }

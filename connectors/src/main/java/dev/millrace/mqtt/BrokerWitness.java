@@ -136,8 +136,8 @@ final class BrokerWitness {
         boolean hasJustStalled = lastSavedAt > 0 && ledger.savedAt() - lastSavedAt >= STALL_MS;
         Bookmark bookmark = ledger.session().bookmark();
         // A broker that has sent nothing through a stall has had nothing to hold back.
-        boolean haveWaited = (hasStalled || hasJustStalled || hasHadNearlyExpired)
-                && bookmark.receipt() != Bookmark.Receipt.SETTLED;
+        boolean haveWaited =
+                (hasStalled || hasJustStalled || hasHadNearlyExpired) && bookmark.receipt() != Bookmark.Receipt.SETTLED;
         hasStalled = !haveWaited && (hasJustStalled || (hasStalled && !isDrained));
         if (haveWaited) {
             hasHadNearlyExpired = false;
@@ -156,8 +156,8 @@ final class BrokerWitness {
                     + " show whether it has dropped any meanwhile");
             toldAt = ledger.savedAt();
         } else if (isMosquitto && !asksOn()) {
-            ledger.tellOfDoubt("The broker may have restarted. If it crashed, the messages that it had not saved are"
-                    + " lost");
+            ledger.tellOfDoubt(
+                    "The broker may have restarted. If it crashed, the messages that it had not saved are" + " lost");
         }
     }
 

@@ -156,7 +156,8 @@ final class Delivery {
         if (!first.messages().isEmpty()) {
             return true;
         }
-        Message next = messages.stream().filter(Message::isKeptByBroker).findFirst().orElse(null);
+        Message next =
+                messages.stream().filter(Message::isKeptByBroker).findFirst().orElse(null);
         if (next == null) {
             return false;
         }

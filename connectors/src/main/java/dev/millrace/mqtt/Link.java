@@ -162,7 +162,8 @@ final class Link extends SimpleChannelInboundHandler<MqttMessage> implements Fee
 
     /** In MQTT 3.1.1 the version takes a packet id, which shows {@link Subscriptions} whether the session is the same. */
     CompletableFuture<Integer> askAboutBroker() {
-        var unused = subscribe(BrokerWitness.VERSION, isOldVersion ? MqttQoS.AT_LEAST_ONCE : MqttQoS.AT_MOST_ONCE, true);
+        var unused =
+                subscribe(BrokerWitness.VERSION, isOldVersion ? MqttQoS.AT_LEAST_ONCE : MqttQoS.AT_MOST_ONCE, true);
         return subscribe(BrokerWitness.UPTIME, MqttQoS.AT_MOST_ONCE, true);
     }
 

@@ -18,7 +18,14 @@ import java.util.concurrent.TimeUnit;
  * @param losingSince when a loss was told that may last until the topics are subscribed to again, or 0
  * @param doubtedSince from when messages may be lost, while a {@link BrokerWitness} has yet to rule that out or tell of it, or 0
  */
-record Session(String topics, String broker, Bookmark bookmark, long unkeptAt, long connectedAt, long losingSince, long doubtedSince) {
+record Session(
+        String topics,
+        String broker,
+        Bookmark bookmark,
+        long unkeptAt,
+        long connectedAt,
+        long losingSince,
+        long doubtedSince) {
     /** A device that publishes once a day is still expected. */
     private static final long EXPECTED_FOR_MS = TimeUnit.HOURS.toMillis(26);
 
@@ -36,7 +43,7 @@ record Session(String topics, String broker, Bookmark bookmark, long unkeptAt, l
                         timeIn(parts, 4),
                         timeIn(parts, 5),
                         timeIn(parts, 6),
- timeIn(parts, 8));
+                        timeIn(parts, 8));
     }
 
     static String digestOf(String text) {
@@ -95,6 +102,6 @@ record Session(String topics, String broker, Bookmark bookmark, long unkeptAt, l
                 Long.toString(connectedAt),
                 Long.toString(losingSince),
                 bookmark.proofs(),
- Long.toString(doubtedSince));
+                Long.toString(doubtedSince));
     }
 }

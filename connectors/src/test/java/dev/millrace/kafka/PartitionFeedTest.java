@@ -20,6 +20,10 @@ class PartitionFeedTest {
                 .mapToObj(offset -> new ConsumerRecord<>("t", 0, offset, new byte[0], new byte[0]))
                 .toList();
 
-        assertThat(feed.holes(fetched, from, Mark.at(after)).stream().mapToLong(Hole::first).findFirst().orElse(-1)).isEqualTo(hole);
+        assertThat(feed.holes(fetched, from, Mark.at(after)).stream()
+                        .mapToLong(Hole::first)
+                        .findFirst()
+                        .orElse(-1))
+                .isEqualTo(hole);
     }
 }
