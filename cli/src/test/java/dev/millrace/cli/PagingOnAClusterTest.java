@@ -63,7 +63,7 @@ class PagingOnAClusterTest {
                     + "CREATE ALARM watched ON readings RAISE WHEN voltage < 0");
             send(cluster, IntStream.range(-1, KEYS / 2), 0);
             client.sql("CREATE SINK page FROM \"Out of Power\" WITH (connector = 'http', url = '" + proxy.alertsUrl()
-                    + "', format = 'alertmanager')");
+                    + "', format = 'alertmanager', min_firing = '0 seconds')");
             shelved.add(-1);
             AtomicInteger orders = keepOn(1, () -> others.sql(SHELVE.formatted(-1)));
             AtomicInteger reads = keepOn(SCREENS, () -> others.raised(List.of("watched")));

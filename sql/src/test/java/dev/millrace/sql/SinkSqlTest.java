@@ -1,5 +1,6 @@
 package dev.millrace.sql;
 
+import dev.millrace.sql.plan.SinkTarget;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -26,6 +27,10 @@ final class SinkSqlTest {
             USUAL, url = INTERVAL 'sesame'                                              | takes text in single quotes
             USUAL, url = 'http://h', authorization = 'sesame\ta'                        | printable ASCII
             USUAL, url = 'http://h', authorization = ' sesame'                          | printable ASCII
+            USUAL, url = 'http://h/sesame', min_firing = '1 minute'                     | only for format = 'alertmanager'
+            connector = 'http', url = 'http://h', format = 'alertmanager', min_firing = '2 hours' | from 0 to 1 hour
+            connector = 'http', url = 'http://h', format = 'alertmanager', min_firing = '-1 s'    | from 0 to 1 hour
+            connector = 'http', url = 'http://h', format = 'alertmanager', min_firing = '5 ms'    | whole number of seconds
             USUAL, url = 'http://h', token = 'sesame'                                   | unknown option 'token'
             USUAL, authorization = 'sesame' url = 'http://h'                            | each value in single quotes
             USUAL, authorization = "sesame"                                             | each value in single quotes
@@ -47,6 +52,17 @@ final class SinkSqlTest {
                         .toString())
                 .contains("https://h/<hidden>")
                 .doesNotContain("sesame");
+    }
+
+    @Test
+    void itsLeastFiringTimeIsShownAndStaysApartFromItsSecrets() {
+        SinkTarget stored = new SinkTarget(SinkTarget.Format.ALERTMANAGER, "https://h/a?sesame", null);
+        SinkTarget shown = stored.withMinFiring(20_000).withoutSecrets();
+        assertThat(shown.toString()).endsWith("url = 'https://h/<hidden>', format = 'alertmanager', min_firing = '20 seconds'");
+        assertThat(shown.lacksSecret()).isTrue();
+        assertThat(shown.withSecretsOf(stored).address()).isEqualTo("https://h/a?sesame");
+        assertThat(shown.withSecretsOf(stored).minFiringMs()).isEqualTo(20_000);
+        assertThat(stored.withoutSecrets().withSecretsOf(stored.withMinFiring(0))).isEqualTo(stored);
     }
 
     @Test

@@ -41,7 +41,7 @@ record ListedSink(
                     each.name().written(),
                     each.sink.query().written(),
                     each.sink.target().format().word(),
-                    each.sink.target().url(),
+                    each.sink.target().address(),
                     each.state.word(),
                     each.runner,
                     each.sink.position().after(),

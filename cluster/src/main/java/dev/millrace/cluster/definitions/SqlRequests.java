@@ -1,5 +1,6 @@
 package dev.millrace.cluster.definitions;
 
+import dev.millrace.sql.plan.SinkTarget;
 import dev.millrace.cluster.log.history.TickHistory;
 import dev.millrace.cluster.runtime.Bugs;
 import dev.millrace.cluster.runtime.Clock;
@@ -171,6 +172,7 @@ public final class SqlRequests {
                     .anyMatch(each -> each instanceof Statement.CreateSink || each instanceof Statement.OrderSink)) {
                 request.caller().require(Role.ADMIN);
                 statements.forEach(each -> checkHiddenPath(each, known));
+statements.forEach(each -> checkMinFiring(each, known));
             }
         } catch (MillraceException error) {
             if (request.number() != null && known.wasRead() && request.caller().has(Role.DEFINE)) {
@@ -241,6 +243,16 @@ public final class SqlRequests {
                     ErrorCode.BAD_SQL,
                     "line " + create.line() + ": write out the path of sink "
                             + create.name().written() + ", or run 'millrace upgrade finalize' first");
+        }
+    }
+
+    /** A node of the eighth edition would take it for a part of the address. */
+    private static void checkMinFiring(Statement statement, Known known) {
+        if (statement instanceof Statement.CreateSink create
+                && create.target().minFiringMs() != SinkTarget.DEFAULT_MIN_FIRING_MS
+                && known.level() < Edition.NINTH.level()) {
+            throw new MillraceException(
+                    ErrorCode.BAD_SQL, "line " + create.line() + ": min_firing needs 'millrace upgrade finalize' first");
         }
     }
 

@@ -19,21 +19,22 @@ import org.jspecify.annotations.Nullable;
 
 /** An array of alerts for Alertmanager's {@code POST /api/v2/alerts}. */
 final class AlertsBody extends Body {
-    /** Alertmanager resolves an alert that it has not heard of again for so long. It is that program's own default. */
-    static final long LEASE_MS = 300_000;
+    
 
     /** An alert whose end is still to come by Alertmanager's clock is firing, and keeps the later end that it had. */
     private static final long CLOCKS_APART_MS = 30_000;
 
     private final long time;
     private final Seal seal;
+    private final long leaseMs;
     private @Nullable AlertNames names;
     private long namedQueryId;
     private boolean gap;
 
-    AlertsBody(long time, Seal seal) {
+    AlertsBody(long time, AlertTerms terms) {
         this.time = time;
-        this.seal = seal;
+        seal = terms.seal();
+leaseMs = terms.leaseMs();
     }
 
     @Override
@@ -52,6 +53,16 @@ final class AlertsBody extends Body {
     @Override
     void addRow(Bytes values) {
         add(values, changeOf(values).raises(), Map.of());
+    }
+
+    /** Fires a raise whose key has cleared since. */
+    void addHeld(Bytes raise, @Nullable Bytes clear) {
+        add(raise, true, clear == null ? Map.of() : Map.of("cleared_at", dateOf(changeOf(clear).at())));
+    }
+
+    /** Keeps an alert firing whose alarm has stopped, so that nothing is known of its key. */
+    void addUnknown(Map<String, String> labels, long stoppedAt) {
+        write(out -> writeAlert(labels, Map.of("stopped_at", dateOf(stoppedAt)), time, time + leaseMs, out));
     }
 
     /** Resolves a key that is still raised. */
@@ -78,7 +89,7 @@ final class AlertsBody extends Body {
             return Optional.of(
                     noticeOf(query, "lost", "readings were lost or held up" + between(lost.from(), lost.to())));
         } else if (line instanceof ResultLine.Stopped stopped) {
-            return Optional.of(noticeOf(query, "stopped", "the alarm has stopped: " + stopped.message()));
+            return Optional.of(noticeOfStop(query, stopped.message()));
         } else if (line instanceof ResultLine.QueryNotice own) {
             return Optional.of(asideOf(own.notice(), query));
         }
@@ -93,6 +104,10 @@ final class AlertsBody extends Body {
                 query,
                 notice.cause().word(),
                 notice.reason() + between(notice.from(), notice.to()) + notice.beyondSpan());
+    }
+
+    static String noticeOfStop(Name query, String message) {
+        return noticeOf(query, "stopped", "the alarm has stopped: " + message);
     }
 
     /** It has no dates, so it fires from when it arrives, however long its post has been tried. */
@@ -122,7 +137,7 @@ final class AlertsBody extends Body {
             annotations.put(AlertNames.GAP, "true");
         }
         long startsAt = Math.max(0, Math.min(at, fires ? time : time - CLOCKS_APART_MS));
-        long endsAt = fires ? time + LEASE_MS : further.isEmpty() ? startsAt : time - CLOCKS_APART_MS;
+        long endsAt = fires ? time + leaseMs : further.isEmpty() ? startsAt : time - CLOCKS_APART_MS;
         write(out -> writeAlert(labels, annotations, startsAt, endsAt, out));
     }
 

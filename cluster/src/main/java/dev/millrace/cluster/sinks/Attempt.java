@@ -32,8 +32,7 @@ import org.jspecify.annotations.Nullable;
 final class Attempt implements Poster.Owner {
     /** With nothing to send, the position is saved so often, which keeps it within the retention. */
     private static final long SAVE_EVERY_MS = 10_000;
-    /** A refresh's dates stay the same for so long, so that a piece which another node makes again has the same key. */
-    private static final long SAME_DATES_MS = 60_000;
+    
 
     private final SinkHost.Context context;
     private final ClusterView view;
@@ -43,7 +42,7 @@ final class Attempt implements Poster.Owner {
     /** The parcel that an earlier attempt left, and that this one is only to send again. */
     private final @Nullable Parcel earlier;
 
-    private final Seal seal;
+    private final AlertTerms terms;
     private final Tenure tenure;
     private final Poster poster;
     private final SinkFeed feed = new SinkFeed(this::proceed);
@@ -81,14 +80,14 @@ final class Attempt implements Poster.Owner {
                 ? sink.nextLife(view.catalog()).map(SinkPosition::atStartOf).orElse(sink.position())
                 : sink.position();
         earlier = sink.progress().parcel();
-        seal = context.sealOf(sink);
+        terms = context.termsOf(sink);
         notes = view.sinks().notesOf(sink.name());
         notes = sink.position().isOver() ? notes.withRefresh(null) : notes;
         poster = new Poster(context, sink, tenure, this);
-        cutter = new ParcelCutter(sink, seal, position, notes.told(), earlier, context.memory());
+        cutter = new ParcelCutter(sink, terms, position, notes.told(), earlier, context.memory());
         paging =
                 sink.givesAlerts() && (earlier == null || (earlier.windows() > 0 && sink.shelvedAt() >= earlier.time()))
-                        ? new Paging(context, sink, tenure, this::proceed)
+                        ? new Paging(context, sink, notes, tenure, this::proceed)
                         : null;
     }
 
@@ -105,6 +104,9 @@ final class Attempt implements Poster.Owner {
                 last.isOver() ? Lives.forgottenAfter(sink.query(), last.life(), last.after(), view.catalog()) : null;
         if (earlier != null && earlier.windows() == 0) {
             cut();
+        } else if (earlier != null && terms.holdsRaises() && view.time() - earlier.time() > AlertTerms.OLDEST_DATES_MS) {
+            // Its alerts would lapse too soon, so it is cut again with new dates.
+            move(null, this::close);
         } else if (position.isOver()) {
             LateLosses.nextFor(sink, view).ifPresentOrElse(this::tellAfterEnd, this::close);
         } else if (forgotten != null) {
@@ -124,7 +126,7 @@ final class Attempt implements Poster.Owner {
                 && !now.paused()
                 && now.turn() == sink.turn()
                 && now.target().equals(sink.target())
-                && view.rulesChangedAt(Edition.EIGHTH) == seal.since()
+                && context.clusterId().get().isPresent() && context.termsOf(now).equals(terms)
                 && (isMoving || now.progress().movedAt() == movedAt);
     }
 
@@ -177,8 +179,7 @@ final class Attempt implements Poster.Owner {
     /** False if it leaves the step to the changes. */
     private boolean stepInPaging(Paging alerts, boolean mustSave) {
         alerts.reviewShelves(position);
-        if (earlier == null) {
-            alerts.reviewRefresh(position, notes);
+        if (earlier == null && unchecked == null && cutter.restingPosition() != null) { alerts.reviewRefresh(position, notes);
         }
         MillraceException error = alerts.error();
         Refresh refresh = alerts.refresh();
@@ -290,6 +291,7 @@ final class Attempt implements Poster.Owner {
 
     private void onReceived(Parcel parcel) {
         notes = notes.received();
+if (terms.holdsRaises() && parcel.windows() > 0) { noteDoubt(); }
         reach(parcel.to());
         owesMove = true;
     }
@@ -326,8 +328,9 @@ final class Attempt implements Poster.Owner {
         });
     }
 
-    private long steadyDate() {
-        return view.time() - (view.time() - movedAt) % SAME_DATES_MS;
+    /** A refresh's dates stay the same for a while, so that a piece which another node makes again has the same key. */
+private long steadyDate() {
+        return view.time() - (view.time() - movedAt) % AlertTerms.OLDEST_DATES_MS;
     }
 
     /** As {@link #passDeleted}, for results that every replica has lost. */
@@ -367,13 +370,13 @@ final class Attempt implements Poster.Owner {
     private void tellOfLoss(long from, long end, SinkPosition to) {
         notes = notes.withTelling(List.of());
         move(
-                ParcelCutter.ofLoss(sink, seal, new Notice(Notice.Cause.LOST, from, end, 0), to, view.time()),
+                ParcelCutter.ofLoss(sink, terms, new Notice(Notice.Cause.LOST, from, end, 0), to, view.time()),
                 this::close);
     }
 
     private void tellAfterEnd(ResultLine.StreamNotice loss) {
         notes = notes.withTelling(List.of(loss.notice()));
-        move(ParcelCutter.ofNotice(sink, seal, loss, position.atLogTime(view.time()), view.time()), this::close);
+        move(ParcelCutter.ofNotice(sink, terms, loss, position.atLogTime(view.time()), view.time()), this::close);
     }
 
     private Optional<QueryInfo> life() {
@@ -449,9 +452,9 @@ final class Attempt implements Poster.Owner {
     public void onUnanswered() {
         if (sink.givesAlerts()) {
             tenure.hasNewDoubt = true;
-            notes = notes.doubting(position, view.time(), AlertsBody.LEASE_MS);
-        }
-    }
+            noteDoubt(); } }
+
+private void noteDoubt() { notes = notes.doubting(position, view.time(), terms.leaseMs()); }
 
     @Override
     public void onGivenUp(String cause) {

@@ -26,10 +26,10 @@ abstract sealed class Body permits LinesBody, AlertsBody {
         write(JsonGenerator::writeStartArray);
     }
 
-    static Body of(SinkTarget.Format format, long time, Seal seal) {
+    static Body of(SinkTarget.Format format, long time, AlertTerms terms) {
         return switch (format) {
             case JSON -> new LinesBody();
-            case ALERTMANAGER -> new AlertsBody(time, seal);
+            case ALERTMANAGER -> new AlertsBody(time, terms);
         };
     }
 

@@ -1,5 +1,7 @@
 package dev.millrace.cluster.sinks;
 
+import dev.millrace.records.Name;
+import dev.millrace.records.wire.ByteReader;
 import dev.millrace.cluster.delivery.AlarmRow;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.records.wire.Bytes;
@@ -21,13 +23,16 @@ final class Firing {
     /** Those whose labels have the same names. */
     final class Alerts {
         final QueryInfo alarm;
-        private final KeySet keys = new KeySet();
+        private final AlertNames names;
+private final KeySet keys = new KeySet();
         /** By the post that is under way. */
         private final Set<Bytes> resolving = new HashSet<>();
 
         private Alerts(QueryInfo alarm) {
             this.alarm = alarm;
-        }
+names = new AlertNames(alarm); }
+
+Map<String, String> labelsOf(Bytes key) { return names.readLabels(new ByteReader(key)); }
 
         void onSending(Bytes key, boolean fires) {
             if (fires) {
@@ -71,6 +76,13 @@ final class Firing {
                 .filter(alerts ->
                         !alerts.keys.isEmpty() && !labelsOf(alerts.alarm).equals(labelsOf(alarm)))
                 .findFirst();
+    }
+
+    /** The labels of all that this alarm's name has. */
+    Stream<Map<String, String>> labelsUnder(Name alarm) {
+        return byLabels.values().stream()
+                .filter(alerts -> alerts.alarm.name().key().equals(alarm.key()))
+                .flatMap(alerts -> alerts.keys().map(alerts::labelsOf));
     }
 
     /** Call it before the next post is made. */

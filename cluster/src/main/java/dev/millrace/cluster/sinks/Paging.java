@@ -21,7 +21,8 @@ final class Paging {
 
     private final SinkHost.Context context;
     private final Sink sink;
-    private final Tenure tenure;
+    private final AlertTerms terms;
+private final Tenure tenure;
     private final Runnable onRead;
     private final ShelfWatch watch;
     private @Nullable QueryInfo alarm;
@@ -31,7 +32,10 @@ final class Paging {
     /** The keys that the post in the making fires. */
     private final List<Bytes> raises = new ArrayList<>();
 
-    private @Nullable Refresh refresh;
+    /** As the last refresh found them, with the raises that have been cut since. */
+private HeldKeys held;
+
+private @Nullable Refresh refresh;
     private long readAgainAt;
     private long listAgainAt;
     private long listingBytes;
@@ -40,11 +44,16 @@ final class Paging {
 
     private long unreadSince = Long.MAX_VALUE;
 
-    Paging(SinkHost.Context context, Sink sink, Tenure tenure, Runnable onRead) {
+    Paging(SinkHost.Context context, Sink sink, SinkNotes notes, Tenure tenure, Runnable onRead) {
         this.sink = sink;
         this.context = context;
         this.tenure = tenure;
         this.onRead = onRead;
+        terms = context.termsOf(sink);
+        held = new HeldKeys(context.memory());
+        if (terms.oldestHold(notes, context.view().time()).isPresent()) {
+            held.holdAll();
+        }
         watch = new ShelfWatch(context, onRead, failure -> error = failure);
         context.queue().post(() -> tenure.firing.settle(false));
     }
@@ -81,12 +90,13 @@ final class Paging {
                     .whenDone(
                             context.receivers()
                                     .listAlerts(
-                                            sink.target(), context.sealOf(sink).filter(), found::read),
+                                            sink.target(), terms.seal().filter(), found::read),
                             (listed, never) ->
                                     context.loop().execute(() -> context.queue().run(found::endList, onListed)));
         }
         refresh = null;
-        tenure.refreshedUrl = sink.target().url();
+held = done.held();
+tenure.refreshedUrl = sink.target().address();
     }
 
     void onReceived() {
@@ -101,7 +111,7 @@ final class Paging {
     }
 
     long heldBytes() {
-        return watch.heldBytes() + listingBytes + (refresh == null ? 0 : refresh.heldBytes());
+        return watch.heldBytes() + held.heldBytes() + listingBytes + (refresh == null ? 0 : refresh.heldBytes());
     }
 
     /** Whether it knows of every order that came before a result which had closed by this time. */
@@ -124,7 +134,7 @@ final class Paging {
         return watch.knownOrderAt() > refreshedAt
                 || now - refreshedAt >= Refresh.EVERY_MS
                 || shelves().anyEndsIn(refreshedAt, watch.knownThrough(lastOrderAt(), now))
-                || !List.of("", sink.target().url()).contains(tenure.refreshedUrl);
+                || !List.of("", sink.target().address()).contains(tenure.refreshedUrl);
     }
 
     /** Begins a read of the shelves, if one is due. */
@@ -137,7 +147,7 @@ final class Paging {
         watch.review(alarm, lastOrderAt());
     }
 
-    /** Begins one, if it is due. */
+    /** Begins one, if it is due. Call it while all that has been cut has been received. */
     void reviewRefresh(SinkPosition position, SinkNotes notes) {
         long now = context.view().time();
         if (alarm != null
@@ -150,14 +160,18 @@ final class Paging {
         }
     }
 
-    /** Safe on the sinks' queue. A shelved key's clear is sent only while that key may be firing. */
+    /** Safe on the sinks' queue. A shelved key's clear is sent only while that key may be firing, and a held key's is left to a refresh. */
     ParcelCutter.Sieve sieve(SinkPosition position) {
         long now = context.view().time();
         Shelves known = shelves();
         Refresh underWay = refresh;
+HeldKeys holding = held;
         boolean mayBeFiring = lastOrderAt() > position.refreshedAt();
         boolean withholds = withholdsRaises(position);
         return (query, row) -> {
+            if (!row.raises() && known.until(row.key()) <= now && holding.holds(row.key())) {
+                return true;
+            }
             Firing.Alerts alerts = tenure.firing.of(query);
             boolean leavesOut = withholds
                     ? row.raises()
@@ -167,11 +181,12 @@ final class Paging {
             }
             if (!leavesOut) {
                 alerts.onSending(row.key(), row.raises());
-                if (row.raises()) {
-                    raises.add(row.key());
-                }
-            }
-            return leavesOut;
+                if (row.raises()) { raises.add(row.key()); }
+ if (row.raises() && terms.holdsRaises()) {
+     holding.add(row.key());
+     if (underWay != null) { underWay.held().add(row.key()); }
+ }
+ } return leavesOut;
         };
     }
 
@@ -198,24 +213,14 @@ final class Paging {
     }
 
     private void beginRefresh(QueryInfo of, SinkPosition position, SinkNotes notes, long now) {
-        SinkNotes.Doubt doubt = notes.oldestDoubt(now).orElse(null);
-        PastClears clears = null;
-        if (doubt != null) {
-            clears = new PastClears(context, of, position.after());
-            clears.start(
-                    doubt.life() == position.life()
-                            ? doubt.after()
-                            : SinkPosition.atStartOf(of).after());
-        }
+        RecentChanges recent = new RecentChanges(context, of, terms, position);
+recent.start(notes);
         boolean isNewSink =
                 now - sink.createdAt() < Refresh.EVERY_MS && lastOrderAt() == 0 && position.refreshedAt() == 0;
         Refresh begun = new Refresh(
                 Objects.requireNonNullElse(
                         notes.refresh(), new SinkNotes.RefreshPlace(watch.knownThrough(lastOrderAt(), now), 0)),
-                context.sealOf(sink),
-                tenure.firing,
-                clears,
-                doubt != null || lastOrderAt() > position.refreshedAt(),
+                terms, tenure.firing, recent, notes.oldestDoubt(now).isPresent() || lastOrderAt() > position.refreshedAt(),
                 isNewSink ? sink.createdAt() : Long.MAX_VALUE);
         if (strays != null) {
             begun.resolve(strays);

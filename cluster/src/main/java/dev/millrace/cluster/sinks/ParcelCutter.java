@@ -37,7 +37,7 @@ final class ParcelCutter {
     }
 
     private final Sink sink;
-    private final Seal seal;
+    private final AlertTerms terms;
     private final PostRoom memory;
     /** The parcel to make again, if that is its job. */
     private final @Nullable Parcel earlier;
@@ -75,14 +75,14 @@ final class ParcelCutter {
     /** The lines must follow the position. */
     ParcelCutter(
             Sink sink,
-            Seal seal,
+            AlertTerms terms,
             SinkPosition position,
             ToldStretches told,
             @Nullable Parcel earlier,
             PostRoom memory) {
         this.told = told;
         this.sink = sink;
-        this.seal = seal;
+        this.terms = terms;
         this.position = position;
         this.earlier = earlier;
         this.memory = memory;
@@ -92,14 +92,14 @@ final class ParcelCutter {
     }
 
     /** A parcel that only says that results were deleted before they could be sent. */
-    static Parcel ofLoss(Sink sink, Seal seal, Notice loss, SinkPosition to, long time) {
-        Body body = Body.of(sink.target().format(), time, seal);
+    static Parcel ofLoss(Sink sink, AlertTerms terms, Notice loss, SinkPosition to, long time) {
+        Body body = Body.of(sink.target().format(), time, terms);
         return ofAside(body, body.asideOf(loss, sink.query()), to, time);
     }
 
     /** A parcel that has only this notice. */
-    static Parcel ofNotice(Sink sink, Seal seal, ResultLine.StreamNotice line, SinkPosition to, long time) {
-        Body body = Body.of(sink.target().format(), time, seal);
+    static Parcel ofNotice(Sink sink, AlertTerms terms, ResultLine.StreamNotice line, SinkPosition to, long time) {
+        Body body = Body.of(sink.target().format(), time, terms);
         return ofAside(body, body.asideOf(line, sink.query()).orElseThrow(), to, time);
     }
 
@@ -291,7 +291,7 @@ final class ParcelCutter {
 
     private Body body() {
         if (body == null) {
-            body = Body.of(sink.target().format(), time, seal);
+            body = Body.of(sink.target().format(), time, terms);
         }
         return body;
     }

@@ -38,6 +38,11 @@ final class PostRoom {
         return limitBytes;
     }
 
+    /** For each of the things that one sink keeps of its recent changes. */
+    long limitForRecentBytes() {
+        return limitBytes / POSTS_IN_ROOM;
+    }
+
     boolean isFull() {
         return isFull;
     }

@@ -1,5 +1,9 @@
 package dev.millrace.cluster.sinks;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.function.Predicate;
+import java.util.Map;
 import dev.millrace.cluster.delivery.AlarmRow;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.delivery.Rows;
@@ -14,9 +18,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes Alertmanager show exactly the keys that are raised and not shelved, a piece at a time between the changes. It fires all of those,
- * since Alertmanager forgets what it does not hear again, and resolves any other key that may be firing. Only some receivers
- * give the list that shows the {@link Strays}.
+ * Makes Alertmanager show exactly the alerts that are <em>due</em>, a piece at a time between the changes. Those are the keys that are raised
+ * or {@linkplain HeldKeys held}, and not shelved. It fires all of those, since Alertmanager forgets what it does not hear again, and resolves
+ * any other alert that may be firing. Only some receivers give the list that shows the {@link Strays}.
  */
 final class Refresh {
     static final long EVERY_MS = 30_000;
@@ -28,15 +32,16 @@ final class Refresh {
     /** A sink that is further behind refreshes all the same, or its alerts would lapse. */
     private static final long PATIENCE_MS = 60_000;
 
-    private static final long PATIENCE_FOR_CLEARS_MS = 10_000;
+    private static final long PATIENCE_FOR_RECENT_MS = 10_000;
+private static final int BYTES_PER_SEAL = 16;
 
     /** Once it has been received, the refresh is at that place. */
     record Piece(Bytes body, RefreshPlace to) {}
 
     private final RefreshPlace from;
-    private final Seal seal;
+    private final AlertTerms terms;
     private final Firing firing;
-    private final @Nullable PastClears clears;
+    private final RecentChanges recent;
     private final boolean resolvesShelved;
     private final long justSentFrom;
     /** The keys whose changes have been cut since it began. What it has read of them may be older. */
@@ -46,26 +51,29 @@ final class Refresh {
     private @Nullable AlertNames names;
     private @Nullable Roll roll;
     private @Nullable Strays strays;
-    private long readAt = Long.MAX_VALUE;
+/** The seals of the alerts that are due or have changed, once there is something to resolve. Other keys can have the same labels. */
+private @Nullable LongSet spared;
+
+    /** The seals of the held keys once all has been given, unless every key is held. */
+private long @Nullable [] heldAtEnd;
+
+private long readAt = Long.MAX_VALUE;
 
     /**
      * Goes on from a place that any node may have reached.
      *
-     * @param clears null unless some post is in doubt
      * @param resolvesShelved whether a shelved key may be firing, though this node has not fired it
      * @param justSentFrom a new sink has only just sent the raises from this time on, as changes
      */
     Refresh(
             RefreshPlace from,
-            Seal seal,
-            Firing firing,
-            @Nullable PastClears clears,
+            AlertTerms terms, Firing firing, RecentChanges recent,
             boolean resolvesShelved,
             long justSentFrom) {
         this.from = from;
-        this.seal = seal;
+        this.terms = terms;
         this.firing = firing;
-        this.clears = clears;
+        this.recent = recent;
         this.resolvesShelved = resolvesShelved;
         this.justSentFrom = justSentFrom;
     }
@@ -74,12 +82,12 @@ final class Refresh {
         return from;
     }
 
-    /** Call it on the sinks' queue. */
-    void noteChange(Bytes key) {
+    HeldKeys held() { return recent.held; }
+
+/** Call it on the sinks' queue. */
+void noteChange(Bytes key) {
         changed.add(key);
-        if (strays != null && roll != null) {
-            strays.spare(sealOf(key));
-        }
+        if (spared != null) { spared.add(sealOf(key)); }
     }
 
     /** Call it before the raised keys are asked for. Any that another sink had just fired is then among those, and is spared. */
@@ -87,13 +95,14 @@ final class Refresh {
         strays = found;
     }
 
-    /** For reading Alertmanager's list once all has been given. Null if it had no alarm. */
+    /** For reading Alertmanager's list once all has been given. Null if it had no alarm, or could resolve nothing. */
     @Nullable
     Strays newStrays(Shelves shelves, long now, PostRoom memory) {
         ResultLine.Raised read = raised;
-        return read == null
+long[] held = heldAtEnd;
+        return read == null || held == null
                 ? null
-                : new Strays(seal, () -> sealsDue(read, shelves, now), memory.fit(Integer.MAX_VALUE));
+                : new Strays(terms.seal(), () -> LongStream.concat(sealsOf(keysOf(read), shelves, now), LongStream.of(held)), memory.fit(Integer.MAX_VALUE));
     }
 
     /** An alarm that has stopped, or is not yet the sink's, has nothing to send. */
@@ -109,7 +118,7 @@ final class Refresh {
 
     /** Whether it has read all, and the changes that led to that have been sent, so that it overtakes none. */
     boolean mayFollow(SinkPosition sent, long now) {
-        if (readAt > now || (clears != null && !clears.isOver() && now - readAt < PATIENCE_FOR_CLEARS_MS)) {
+        if (readAt > now || (!recent.isOver() && now - readAt < PATIENCE_FOR_RECENT_MS)) {
             return false;
         }
         close();
@@ -120,9 +129,7 @@ final class Refresh {
 
     /** Stops reading. */
     void close() {
-        if (clears != null) {
-            clears.close();
-        }
+        recent.close();
     }
 
     /** Call it while the sinks' queue has no cut and no piece of this sink. */
@@ -130,7 +137,8 @@ final class Refresh {
         return (raised == null ? 0 : raised.keys().rows().length())
                 + changed.heldBytes()
                 + (strays == null ? 0 : strays.heldBytes())
-                + (roll == null ? 0 : roll.heldBytes() + (clears == null ? 0 : clears.keys.heldBytes()));
+                + (roll == null ? 0 : roll.heldBytes() + recent.heldBytes())
+ + (spared == null ? 0 : (long) BYTES_PER_SEAL * spared.size());
     }
 
     /** Call it on the sinks' queue. Empty once all has been given. */
@@ -140,74 +148,108 @@ final class Refresh {
             return Optional.empty();
         }
         Firing.Alerts alerts = firing.of(read.query());
-        if (strays != null && roll == null) {
-            LongStream.concat(sealsDue(read, shelves, now), changed.stream().mapToLong(this::sealOf))
-                    .forEach(strays::spare);
-        }
-        Roll keys = roll != null ? roll : new Roll(read, mayBeFiring(alerts, shelves), from.nextHash());
+        Roll keys = roll != null ? roll : new Roll(read, recent.rows(), mayBeFiring(alerts, shelves), from.nextHash());
         roll = keys;
         long mostBytes = Math.max(PIECE_BYTES, now - from.begunAt() < EVERY_MS ? 0 : memory.fit(OVERDUE_PIECE_BYTES));
-        AlertsBody body = new AlertsBody(time, seal);
+        AlertsBody body = new AlertsBody(time, terms);
         body.beginRows(read.query(), read.keys().gap());
+        Predicate<Map<String, String>> mayResolve = labels ->
+                !recent.held.holdsAll() && !spared(read, shelves, now).contains(terms.seal().on(labels));
         // These go first, since they end with the attempt.
         while (strays != null && !strays.isEmpty() && body.length() < mostBytes) {
-            body.addResolved(strays.next());
+            Optional.of(strays.next()).filter(mayResolve).ifPresent(body::addResolved);
         }
         while (!keys.isSpent() && body.length() < mostBytes) {
-            keys.next().forEach(entry -> add(entry, shelves.until(entry.key()), alerts, body));
+            keys.next().forEach(entry -> add(entry, shelves.until(entry.key()), mayResolve, alerts, body));
         }
-        firing.foreignTo(read.query()).ifPresent(left -> {
-            body.beginRows(left.alarm, false);
-            left.keys().takeWhile(key -> body.length() < mostBytes).forEach(key -> {
-                body.addResolved(key);
-                left.onSending(key, false);
-            });
-        });
-        return body.isEmpty()
-                ? Optional.empty()
-                : Optional.of(new Piece(body.finish(), new RefreshPlace(from.begunAt(), keys.nextHash())));
+        if (!recent.held.holdsAll()) {
+            firing.foreignTo(read.query()).ifPresent(left -> left.keys()
+                    .takeWhile(key -> body.length() < mostBytes)
+                    .forEach(key -> {
+                        Optional.of(left.labelsOf(key)).filter(mayResolve).ifPresent(body::addResolved);
+                        left.onSending(key, false);
+                    }));
+        }
+        if (body.isEmpty()) {
+            heldAtEnd = recent.held.holdsAll() ? null : sealsOf(recent.held.stream(), shelves, now).toArray();
+            return Optional.empty();
+        }
+        return Optional.of(new Piece(body.finish(), new RefreshPlace(from.begunAt(), keys.nextHash())));
     }
 
-    private LongStream sealsDue(ResultLine.Raised read, Shelves shelves, long now) {
+    private LongSet spared(ResultLine.Raised read, Shelves shelves, long now) {
+        if (spared == null) {
+            spared = LongOpenHashSet.toSet(LongStream.concat(
+                    sealsOf(Stream.concat(keysOf(read), recent.held.stream()), shelves, now),
+                    changed.stream().mapToLong(this::sealOf)));
+        }
+        return spared;
+    }
+
+    private static Stream<Bytes> keysOf(ResultLine.Raised read) {
         Rows rows = new Rows(read.query().columnNames().size(), read.keys().rows(), 0);
         int keyCount = AlarmRow.keyCountOf(read.query());
-        LongStream.Builder seals = LongStream.builder();
-        for (Bytes row = rows.next(); row != null; row = rows.next()) {
-            Bytes key = AlarmRow.of(row, keyCount).key();
-            if (shelves.until(key) <= now) {
-                seals.add(sealOf(key));
-            }
-        }
-        return seals.build();
+        return Stream.generate(() -> Optional.ofNullable(rows.next()))
+                .takeWhile(Optional::isPresent)
+                .map(row -> AlarmRow.of(row.orElseThrow(), keyCount).key());
+    }
+
+    /** Of those that are not shelved. */
+    private LongStream sealsOf(Stream<Bytes> keys, Shelves shelves, long now) {
+        return keys.filter(key -> shelves.until(key) <= now).mapToLong(this::sealOf);
     }
 
     private long sealOf(Bytes key) {
-        return seal.on(Objects.requireNonNull(names).readLabels(new ByteReader(key)));
+        return terms.seal().on(labelsOf(key));
+    }
+
+    private Map<String, String> labelsOf(Bytes key) {
+        return Objects.requireNonNull(names).readLabels(new ByteReader(key));
     }
 
     private Stream<Bytes> mayBeFiring(Firing.Alerts alerts, Shelves shelves) {
         return Stream.of(
                         alerts.keys(),
-                        clears == null ? Stream.<Bytes>empty() : clears.keys.stream(),
+                        recent.cleared.stream(),
                         resolvesShelved ? shelves.untilByKey().keySet().stream() : Stream.<Bytes>empty())
                 .flatMap(keys -> keys);
     }
 
-    private void add(Roll.Entry entry, long shelvedUntil, Firing.Alerts alerts, AlertsBody body) {
+    private void add(
+            Roll.Entry entry,
+            long shelvedUntil,
+            Predicate<Map<String, String>> mayResolve,
+            Firing.Alerts alerts,
+            AlertsBody body) {
         Bytes key = entry.key();
-        Bytes row = entry.row();
-        boolean isShelved = shelvedUntil > from.begunAt();
-        if (isShelved ? !resolvesShelved && !alerts.contains(key) : changed.contains(key)) {
+        Bytes row = entry.raised();
+        Bytes heldRaise = entry.heldRaise();
+        int keyCount = AlarmRow.keyCountOf(alerts.alarm);
+        if (shelvedUntil > from.begunAt()) {
+            if (resolvesShelved || alerts.contains(key)) {
+                if (row == null) {
+                    body.addResolved(key);
+                } else {
+                    body.addShelved(row, shelvedUntil);
+                }
+                alerts.onSending(key, false);
+            }
+            return;
+        } else if (changed.contains(key)) {
             return;
         }
-        if (row == null) {
-            body.addResolved(key);
-        } else if (isShelved) {
-            body.addShelved(row, shelvedUntil);
-        } else if (!wasJustSent(AlarmRow.of(row, AlarmRow.keyCountOf(alerts.alarm)))) {
-            body.addRow(row);
+        if (row != null) {
+            if (!wasJustSent(AlarmRow.of(row, keyCount))) {
+                body.addRow(row);
+            }
+            alerts.onSending(key, true);
+        } else if (heldRaise != null && AlarmRow.of(heldRaise, keyCount).at() >= shelvedUntil) {
+            body.addHeld(heldRaise, entry.clear());
+            alerts.onSending(key, true);
+        } else if (mayResolve.test(labelsOf(key))) {
+            Optional.ofNullable(entry.clear()).ifPresentOrElse(body::addRow, () -> body.addResolved(key));
+            alerts.onSending(key, false);
         }
-        alerts.onSending(key, row != null && !isShelved);
     }
 
     private boolean wasJustSent(AlarmRow raise) {

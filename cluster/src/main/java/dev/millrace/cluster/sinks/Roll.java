@@ -20,31 +20,43 @@ final class Roll {
     /** Past every hash. */
     static final long END = 1L << Integer.SIZE;
 
-    /** The row is that of its raise, or null if it is not raised. */
-    record Entry(Bytes key, @Nullable Bytes row) {}
+    /**
+     * A key's rows, where it has them.
+     *
+     * @param raised by which it is raised now
+     * @param heldRaise its last raise, if that is held
+     * @param clear a recent one, which no raise has followed
+     */
+    record Entry(Bytes key, @Nullable Bytes raised, @Nullable Bytes heldRaise, @Nullable Bytes clear) {
+        private Entry then(Entry later) {
+            return later.heldRaise != null
+                    ? new Entry(key, raised, later.heldRaise, null)
+                    : later.clear != null ? new Entry(key, raised, heldRaise, later.clear) : this;
+        }
+    }
 
     private final Bytes rows;
-    private final Bytes otherKeys;
+    private final Bytes recent;
+private final Bytes otherKeys;
     private final int width;
     private final int keyCount;
-    /** A hash, and then an offset in the rows, or past those in the other keys. */
+    /** A hash, and then an offset that runs through the raised rows, the recent ones and the other keys. */
     private final long[] order;
 
     private int next;
 
     /** The other keys may repeat, and may be raised. */
-    Roll(ResultLine.Raised raised, Stream<Bytes> others, long fromHash) {
+    Roll(ResultLine.Raised raised, Bytes recent, Stream<Bytes> others, long fromHash) {
+this.recent = recent;
         rows = raised.keys().rows();
         width = raised.query().columnNames().size();
         keyCount = AlarmRow.keyCountOf(raised.query());
         LongArrayList all = new LongArrayList();
-        Rows in = new Rows(width, rows, 0);
-        for (Bytes row = in.next(); row != null; row = in.next()) {
-            all.add(placeOf(AlarmRow.of(row, keyCount).key(), row.offset() - rows.offset()));
-        }
+        addPlaces(rows, 0, all);
+addPlaces(recent, rows.length(), all);
         ByteWriter out = new ByteWriter(0);
         others.forEach(key -> {
-            all.add(placeOf(key, rows.length() + out.size()));
+            all.add(placeOf(key, rows.length() + recent.length() + out.size()));
             out.putBytes(key);
         });
         otherKeys = out.view();
@@ -67,7 +79,7 @@ final class Roll {
         Map<Bytes, Entry> entries = new LinkedHashMap<>();
         for (long hash = nextHash(); !isSpent() && nextHash() == hash; next++) {
             Entry entry = at((int) order[next]);
-            entries.putIfAbsent(entry.key(), entry);
+            entries.merge(entry.key(), entry, Entry::then);
         }
         return entries.values();
     }
@@ -76,13 +88,29 @@ final class Roll {
         return otherKeys.length() + (long) Long.BYTES * order.length;
     }
 
-    private Entry at(int offset) {
-        if (offset >= rows.length()) {
-            int from = offset - rows.length();
-            return new Entry(new ByteReader(otherKeys.slice(from, otherKeys.length() - from)).getBytes(), null);
+    private void addPlaces(Bytes some, int firstOffset, LongArrayList places) {
+        Rows in = new Rows(width, some, 0);
+        for (Bytes row = in.next(); row != null; row = in.next()) {
+            places.add(placeOf(AlarmRow.of(row, keyCount).key(), firstOffset + row.offset() - some.offset()));
         }
-        Bytes row = Objects.requireNonNull(new Rows(width, rows.slice(offset, rows.length() - offset), 0).next());
-        return new Entry(AlarmRow.of(row, keyCount).key(), row);
+    }
+
+    private Entry at(int offset) {
+        int from = offset - rows.length() - recent.length();
+        if (from >= 0) {
+            return new Entry(new ByteReader(otherKeys.slice(from, otherKeys.length() - from)).getBytes(), null, null, null);
+        }
+        boolean isRaised = offset < rows.length();
+        Bytes row = isRaised ? rowAt(rows, offset) : rowAt(recent, offset - rows.length());
+        AlarmRow change = AlarmRow.of(row, keyCount);
+        if (isRaised) {
+            return new Entry(change.key(), row, null, null);
+        }
+        return change.raises() ? new Entry(change.key(), null, row, null) : new Entry(change.key(), null, null, row);
+    }
+
+    private Bytes rowAt(Bytes some, int offset) {
+        return Objects.requireNonNull(new Rows(width, some.slice(offset, some.length() - offset), 0).next());
     }
 
     private static long placeOf(Bytes key, int offset) {

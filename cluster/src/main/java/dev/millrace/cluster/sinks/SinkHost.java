@@ -52,8 +52,15 @@ public final class SinkHost implements Ticks.Listener {
             WorkQueue queue,
             PostRoom memory,
             Supplier<OptionalLong> clusterId) {
-        Seal sealOf(Sink sink) {
-            return new Seal(clusterId.get().orElseThrow(), sink.query().key(), view().rulesChangedAt(Edition.EIGHTH));
+        AlertTerms termsOf(Sink sink) {
+            return new AlertTerms(
+                    new Seal(clusterId.get().orElseThrow(), sink.query().key(), view().rulesChangedAt(Edition.EIGHTH)),
+                    sink.givesAlerts() && keepsAlertsFiring() ? sink.target().minFiringMs() : 0);
+        }
+
+        /** Whether a key that is not raised may fire, because its raise is recent or its alarm has stopped. */
+        boolean keepsAlertsFiring() {
+            return view().follows(Edition.NINTH);
         }
 
         ClusterView view() {
@@ -206,11 +213,13 @@ public final class SinkHost implements Ticks.Listener {
                 attempts.put(key, next);
                 next.followRunners(address, runners);
                 next.start();
+            } else if (!tenure.isPosting && hasRested(sink)) {
+                Vigil.beginIfDue(context, sink, tenure);
             }
         }
         former.values().forEach(Attempt::close);
         tenures.values().removeIf(tenure -> {
-            boolean hasLapsed = now - tenure.lastRanAt > AlertsBody.LEASE_MS && !tenure.isPosting;
+            boolean hasLapsed = now - tenure.lastRanAt > AlertTerms.LEAST_LEASE_MS && !tenure.isPosting;
             tenure.charge(!hasLapsed);
             return hasLapsed;
         });
@@ -218,15 +227,19 @@ public final class SinkHost implements Ticks.Listener {
     }
 
     private boolean mayBegin(Sink sink) {
-        Sink.Failure failure = sink.failure();
         Parcel earlier = sink.progress().parcel();
         return !sink.paused()
                 && (sink.obstacle(context.view().catalog()).isEmpty() || owesLateLoss(sink))
-                && (failure == null || context.view().time() - failure.lastAt() >= retryAfterMs(failure.count()))
+                && hasRested(sink)
                 && (earlier == null
                         || earlier.length() <= 3 * PostRoom.ASSURED_BYTES
                         || !context.memory().isFull()
                         || takesTurnPastRoom(sink));
+    }
+
+    private boolean hasRested(Sink sink) {
+        Sink.Failure failure = sink.failure();
+        return failure == null || context.view().time() - failure.lastAt() >= retryAfterMs(failure.count());
     }
 
     /** For a sink that waits. */

@@ -21,7 +21,7 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The sink's own alerts that fire in Alertmanager's list, though their keys are not raised or are shelved. This finds them whichever node
+ * The sink's own alerts that fire in Alertmanager's list, though they are not due. This finds them whichever node
  * fired them, and however they ceased to be due. Those that find no room are left for the next list. Any thread may use it.
  */
 final class Strays {
@@ -93,9 +93,14 @@ final class Strays {
         return labelsBySeal.isEmpty();
     }
 
-    /** The alert with this seal may have been fired since. */
-    synchronized void spare(long alert) {
-        labelsBySeal.remove(alert);
+    
+
+    synchronized void add(Map<String, String> ofAlert) {
+        ByteWriter packed = new ByteWriter(0);
+        ofAlert.forEach((name, value) -> packed.putText(name).putText(value));
+        if (labelsBySeal.put(seal.on(ofAlert), packed.view().toArray()) == null) {
+            foundBytes += BYTES_PER_STRAY + packed.view().length();
+        }
     }
 
     /** The labels of one, which it then forgets. */
@@ -134,10 +139,7 @@ final class Strays {
         if (givenSeal.equals(Seal.spell(alert))) {
             due = due != null ? due : sealsDue.get().sorted().toArray();
             if (Arrays.binarySearch(due, alert) < 0) {
-                ByteWriter packed = new ByteWriter(0);
-                labels.forEach((name, value) -> packed.putText(name).putText(value));
-                labelsBySeal.put(alert, packed.view().toArray());
-                foundBytes += BYTES_PER_STRAY + packed.view().length();
+                add(labels);
             }
         }
         labels = new LinkedHashMap<>();

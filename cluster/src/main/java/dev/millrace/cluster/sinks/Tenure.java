@@ -16,6 +16,8 @@ final class Tenure {
     /** In the log's time. */
     long lastRanAt;
 
+    long nextVigilAt;
+
     /** The version of the sources' losses, and the sink's move, at which it last had no {@link LateLosses} to tell. */
     long toldLossVersion = -1;
 

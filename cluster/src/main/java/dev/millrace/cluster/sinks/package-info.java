@@ -6,7 +6,8 @@
  * results. A retry is done in the same way as a failover: the attempt ends, and a new one begins from the view.
  *
  * <p>Alertmanager keeps a state and no history, so a {@code Refresh} also puts that state right every 30 s. The log has its place, and has the
- * cursors from which some post is in doubt. So whichever node runs the sink goes on with the refresh, and resolves what a stale post may fire.
+ * cursors from which its posts are recent or in doubt. So whichever node runs the sink goes on with the refresh, keeps each raise firing
+ * for long enough to page, and resolves what a stale post may fire.
  * Each refresh ends by asking Alertmanager what fires, so that the next can resolve the {@code Strays}, which no node may remember.
  */
 package dev.millrace.cluster.sinks;

@@ -21,7 +21,7 @@ class StraysTest {
                             alert("another cluster's", new Seal(2, "off", 0).on(labels("another cluster's"))),
                             alert("relabelled", SEAL.on(labels("by a proxy"))),
                             alert("\u00e9", SEAL.on(labels("\u00e9"))),
-                            alert("raised since", SEAL.on(labels("raised since"))))
+                            alert("second", SEAL.on(labels("second"))))
                     + "]")
             .getBytes(UTF_8);
 
@@ -31,8 +31,8 @@ class StraysTest {
         for (byte next : LIST) {
             strays.read(new byte[] {next});
         }
-        strays.spare(SEAL.on(labels("raised since")));
         assertThat(strays.next()).isEqualTo(labels("\u00e9"));
+assertThat(strays.next()).isEqualTo(labels("second"));
         assertThat(strays.isEmpty()).isTrue();
         assertThat(strays.isFull()).isFalse();
     }

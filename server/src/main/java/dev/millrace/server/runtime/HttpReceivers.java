@@ -74,7 +74,7 @@ public final class HttpReceivers implements Receivers {
         if (!target.hasAlertmanagersPath()) {
             return Receivers.super.listAlerts(target, filter, reader);
         }
-        String url = target.url() + (target.url().contains("?") ? "&" : "?") + "filter="
+        String url = target.address() + (target.address().contains("?") ? "&" : "?") + "filter="
                 + URLEncoder.encode(filter, StandardCharsets.UTF_8);
         return make(() -> ReceiverCall.get(target, url), LIST_WITHIN_MS, reader).exceptionally(failure -> 0);
     }

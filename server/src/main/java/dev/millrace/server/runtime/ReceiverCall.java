@@ -62,7 +62,7 @@ final class ReceiverCall {
 
     /** @param isStale whether another node may have taken the sink over. It is asked just before the last byte, which is then withheld */
     static ReceiverCall post(SinkTarget target, String idempotencyKey, Bytes body, BooleanSupplier isStale) {
-        ReceiverCall call = new ReceiverCall("POST", target, target.url());
+        ReceiverCall call = new ReceiverCall("POST", target, target.address());
         call.request.setHeader("Idempotency-Key", idempotencyKey);
         call.request.setEntity(new EntityTemplate(body.length(), ContentType.create("application/json"), null, out -> {
             int last = body.offset() + body.length() - 1;

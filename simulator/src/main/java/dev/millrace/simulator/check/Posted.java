@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A sink's receiver gets the reference's results from the sink's creation on, in order, and once each if it leaves out the keys that it has
- * seen. Alertmanager gets each key's changes, until the key is shelved.
+ * seen. Alertmanager gets each key's changes, until the key is shelved. From a sink that holds its raises it gets each raise, and no end of one.
  */
 final class Posted implements Promise {
     /** A new sink has recorded whether any key is shelved before it has sent the results of so long. */
@@ -147,6 +147,7 @@ final class Posted implements Promise {
                 changes.keySet().containsAll(got.keySet()),
                 () -> sink.name() + " paged for " + got.keySet() + ", not " + changes.keySet());
         Predicate<Change> mayBeWithheld = mayBeWithheld(elements, after, history);
+boolean holdsRaises = sink.posts().stream().anyMatch(post -> post.target().minFiringMs() > 0);
         changes.forEach((key, ofKey) -> {
             List<Alert> posted = withoutRepeats(got.getOrDefault(key, List.of()).stream());
             List<Alert> sent = withoutRepeats(posted.stream().filter(alert -> !alert.equals(NOT_RAISED)));
@@ -161,9 +162,12 @@ final class Posted implements Promise {
                         .filter(change ->
                                 change.end() > after && change.end() <= through && !mayBeWithheld.test(change))
                         .map(Change::alert));
-                boolean mayHaveHoles = ofKey.stream().anyMatch(mayBeWithheld);
-                require(hasInOrder(sent, due, mayHaveHoles), () -> where + ", not " + due);
-                require(hasInOrder(all, sent, mayHaveHoles), () -> where + ", of " + ofKey);
+                if (holdsRaises) {
+                    checkHeld(posted, withoutRepeats(due.stream().filter(Alert::fires)), where);
+                    require(all.containsAll(sent), () -> where + ", of " + ofKey);
+                    return;
+                }
+boolean mayHaveHoles = ofKey.stream().anyMatch(mayBeWithheld); require(hasInOrder(sent, due, mayHaveHoles), () -> where + ", not " + due); require(hasInOrder(all, sent, mayHaveHoles), () -> where + ", of " + ofKey);
             } else {
                 Alert first = shelved.get(0).alert();
                 require(
@@ -179,6 +183,13 @@ final class Posted implements Promise {
                         () -> where + ", which is shelved and still fires");
             }
         });
+    }
+
+    private void checkHeld(List<Alert> posted, List<Alert> raises, String where) {
+        require(hasInOrder(posted, raises, true), () -> where + ", not " + raises);
+        require(
+                raises.isEmpty() || posted.stream().dropWhile(alert -> !alert.equals(raises.get(0))).allMatch(Alert::fires),
+                () -> where + ", though it holds " + raises);
     }
 
     /** Whether a refresh resolved a key that had only been raised, unless something could have ended that raise with no clear. */

@@ -100,8 +100,8 @@ public final class Webhooks {
 
     private CompletableFuture<Optional<String>> take(String node, SinkTarget target, String key, Bytes body) {
         CompletableFuture<Optional<String>> reply = new CompletableFuture<>();
-        Answer answer = answers.apply(node, target.url());
-        postsTo(target.url()).add(new Post(node, target, key, body, elementsOf(body), answer, world.wallMs()));
+        Answer answer = answers.apply(node, target.address());
+        postsTo(target.address()).add(new Post(node, target, key, body, elementsOf(body), answer, world.wallMs()));
         world.after(
                 answer == Answer.HANGS ? TIMEOUT_MS : answerMs,
                 () -> reply.complete(

@@ -98,14 +98,14 @@ final class SinkKeeper {
         definer.define(name, "ALTER SINK " + name + (pauses ? " PAUSE" : " RESUME"), reply -> {});
     }
 
+    /** A sink to Alertmanager holds its raises either for the whole run or not at all. */
     private String definitionOf(History.SinkRun sink) {
-        return " SINK %s FROM %s WITH (connector = 'http', url = '%s', format = '%s', authorization = 'Bearer %d')"
+        return " SINK %s FROM %s WITH (connector = 'http', url = '%s', format = '%s', authorization = 'Bearer %d'%s)"
                 .formatted(
                         sink.name(),
                         sink.query(),
                         urlOf(sink.name()),
-                        sink.givesAlerts() ? "alertmanager" : "json",
-                        fleet.world().nowMs());
+                        sink.givesAlerts() ? "alertmanager" : "json", fleet.world().nowMs(), !sink.givesAlerts() ? "" : sink.name().hashCode() % 2 == 0 ? ", min_firing = '1 hour'" : ", min_firing = '0 seconds'");
     }
 
     private static String urlOf(String name) {

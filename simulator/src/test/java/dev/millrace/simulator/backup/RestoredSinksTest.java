@@ -74,7 +74,7 @@ class RestoredSinksTest {
         source.awaitReady();
         source.ask(node -> node.sql(
                 "CREATE STREAM s (id INT); CREATE ALARM off ON s PER id RAISE WHEN id > 0; CREATE SINK page FROM off"
-                        + " WITH (connector = 'http', url = 'http://127.0.0.1/api/v2/alerts', format = 'alertmanager')",
+                        + " WITH (connector = 'http', url = 'http://127.0.0.1/api/v2/alerts', format = 'alertmanager', min_firing = '0 seconds')",
                 null));
         source.backUp(store);
         source.ask(

@@ -303,7 +303,7 @@ final class Trial {
         return Site.ofEmptyNodes(world, "n" + requests + "-", Shape.ofNodes(count), (target, key, body) -> {
             Map<?, ?> post = Told.parse("{\"lines\":" + new String(body.toArray(), StandardCharsets.UTF_8) + "}");
             if (keepsPosts) {
-                posted.computeIfAbsent(target.url().replaceAll(".*/", ""), name -> new ArrayList<>())
+                posted.computeIfAbsent(target.address().replaceAll(".*/", ""), name -> new ArrayList<>())
                         .addAll(Json.<Map<?, ?>>objects(post, "lines", line -> line));
             }
             return CompletableFuture.completedFuture(Optional.empty());

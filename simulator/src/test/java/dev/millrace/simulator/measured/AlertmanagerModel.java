@@ -52,6 +52,9 @@ final class AlertmanagerModel {
                 .collect(Collectors.toSet());
     }
 
+    /** As when it restarts. */
+    void forget() { byLabels.clear(); }
+
     /** The answer to a GET. No label may need an escape. */
     String listing(long now) {
         return byLabels.entrySet().stream()

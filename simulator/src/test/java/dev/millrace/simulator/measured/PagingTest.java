@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A model of Alertmanager must come to show exactly the keys that are raised and not shelved, under faults that last to the end. */
+/** A model of Alertmanager must come to show exactly the keys that are raised and not shelved, under faults that last to the end. No raise is held here. */
 class PagingTest {
     private static final String URL = "http://127.0.0.1/api/v2/alerts";
     private static final String STREAM = "CREATE STREAM s (m INT, v INT);";
@@ -28,7 +28,7 @@ class PagingTest {
     private static final String ON_WINDOWS =
             "CREATE ALARM off ON TUMBLE(s, accepted_at, INTERVAL '1' SECOND) PER m RAISE WHEN MIN(v) = 0;";
     private static final String PAGE =
-            "CREATE SINK page FROM off WITH (connector = 'http', url = '" + URL + "', format = 'alertmanager');";
+            "CREATE SINK page FROM off WITH (connector = 'http', url = '" + URL + "', format = 'alertmanager', min_firing = '0 seconds');";
     private static final long TWO_REFRESHES_MS = 62_000;
     private static final int KEYS = 3000;
 
@@ -189,6 +189,21 @@ class PagingTest {
         desk.sql(PAGE);
         run(TWO_REFRESHES_MS);
         assertExact();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"m, CAST(NULL AS INT) AS phase", "CAST(m AS VARCHAR) AS m"})
+    void aRaisedKeyThatHasTheLabelsOfAnEarlierAlarmsKeyIsNeverResolved(String key) {
+        desk.sql(ON_RECORDS + PAGE);
+        raise(IntStream.of(7));
+        run(5000);
+        desk.sql("DROP ALARM off; CREATE ALARM off ON s PER " + key + " RAISE WHEN v = 0");
+        raise(IntStream.of(7));
+        run(1000);
+        for (int second = 0; second < 70; second++) {
+            run(1000);
+            assertExact();
+        }
     }
 
     @Test

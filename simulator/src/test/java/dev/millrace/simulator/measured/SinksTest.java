@@ -288,9 +288,9 @@ class SinksTest {
         assertThat(desk.status().nodes()).anyMatch(node -> node.state().equals("drained"));
     }
 
-    @KnownBug(value = "N20", shows = "posts under way")
+    /** Nothing tells the next node whether the post has arrived, so it may not wait for it. */
     @Test
-    void thePostOfANodeThatStandsStillIsNotSentAgainWhileItIsUnderWay() {
+    void thePostOfANodeThatStandsStillIsSentAgainUnderItsKey() {
         Desk desk = new Desk(ALARM + JSON);
         desk.world.runFor(5_000);
         desk.fleet.webhooks().answerAfter(9_000);
@@ -299,8 +299,8 @@ class SinksTest {
         desk.fleet.hosts().stream()
                 .filter(host -> host.address().equals(posts(desk).get(0).node()))
                 .forEach(host -> host.machine().pause());
-        desk.world.runFor(8_000);
-        assertThat(posts(desk)).as("posts under way").hasSize(1);
+        desk.world.runFor(8_000); assertThat(posts(desk)).hasSize(2);
+assertThat(posts(desk).stream().map(post -> List.of(post.key(), post.body())).distinct()).hasSize(1);
     }
 
     @ParameterizedTest
@@ -504,8 +504,7 @@ class SinksTest {
     }
 
     private static String sink(String name, String query, String url, String format) {
-        return "CREATE SINK %s FROM %s WITH (connector = 'http', url = '%s', format = '%s');"
-                .formatted(name, query, url, format);
+        return "CREATE SINK %s FROM %s WITH (connector = 'http', url = '%s', format = '%s'%s);" .formatted(name, query, url, format, format.equals("json") ? "" : ", min_firing = '0 seconds'");
     }
 
     private static void send(Desk desk, int meter, int volts) {

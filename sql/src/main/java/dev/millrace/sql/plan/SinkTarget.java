@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Where a sink posts, and in which format. Its secrets are the {@code authorization} and the URL's path and query string.
  *
+  * @param url the {@link #address}, and then a space and the {@link #minFiringMs} if that is not the default. The record is stored
+ *     inside others, so it can gain no component
  * @param authorization the value of that header
  */
 public record SinkTarget(
@@ -16,7 +18,10 @@ public record SinkTarget(
     /** Stands for a secret wherever a sink is shown. */
     public static final String HIDDEN = "<hidden>";
 
-    private static final Pattern ORIGIN = Pattern.compile("[^/]*//[^/?]*");
+    /** Alertmanager's default route notifies only of the alerts that fire at its next look, and those are up to 5 minutes apart. */
+    public static final long DEFAULT_MIN_FIRING_MS = 360_000;
+
+    private static final Pattern ORIGIN = Pattern.compile("[^/]*//[^/? ]*");
     private static final String ALERTS_PATH = "/api/v2/alerts";
     /** Every server of their kind has these, so they can be no secret. */
     private static final List<String> PLAIN_PATHS = List.of("", "/", ALERTS_PATH);
@@ -32,37 +37,54 @@ public record SinkTarget(
         }
     }
 
+    /** Where it posts. */
+    public String address() {
+        int end = url.indexOf(' ');
+        return end < 0 ? url : url.substring(0, end);
+    }
+
+    /** For how long each raise fires in Alertmanager, however soon its key clears. */
+    public long minFiringMs() {
+        int end = url.indexOf(' ');
+        return end < 0 ? DEFAULT_MIN_FIRING_MS : Long.parseLong(url.substring(end + 1));
+    }
+
+    public SinkTarget withMinFiring(long ms) {
+        return new SinkTarget(format, address() + (ms == DEFAULT_MIN_FIRING_MS ? "" : " " + ms), authorization);
+    }
+
+    private SinkTarget at(String other, @Nullable String otherAuthorization) {
+        return new SinkTarget(format, other + url.substring(address().length()), otherAuthorization);
+    }
+
     /** As it is shown. */
     public SinkTarget withoutSecrets() {
         SinkTarget shown = withOnlyPath();
-        return PLAIN_PATHS.contains(url.substring(origin().length()).split("\\?", 2)[0])
+        return PLAIN_PATHS.contains(address().substring(origin().length()).split("\\?", 2)[0])
                 ? shown
-                : new SinkTarget(format, origin() + "/" + HIDDEN, shown.authorization);
+                : at(origin() + "/" + HIDDEN, shown.authorization);
     }
 
     /** With its other secrets hidden, as release 0.4.0 showed it. */
     public SinkTarget withOnlyPath() {
         int query = url.indexOf('?');
-        return new SinkTarget(
-                format, query < 0 ? url : url.substring(0, query + 1) + HIDDEN, authorization == null ? null : HIDDEN);
+        return at(query < 0 ? address() : url.substring(0, query + 1) + HIDDEN, authorization == null ? null : HIDDEN);
     }
 
     /** With the stored one's secrets in place of those that are hidden, unless it is another server. */
     public SinkTarget withSecretsOf(SinkTarget stored) {
-        return new SinkTarget(
-                format,
-                List.of(stored.withoutSecrets().url, stored.withOnlyPath().url).contains(url) ? stored.url : url,
+        return at(List.of(stored.withoutSecrets().address(), stored.withOnlyPath().address()).contains(address()) ? stored.address() : address(),
                 HIDDEN.equals(authorization) && stored.authorization != null && origin().equals(stored.origin())
                         ? stored.authorization
                         : authorization);
     }
 
     public boolean hasAlertmanagersPath() {
-        return url.split("\\?", 2)[0].endsWith(ALERTS_PATH);
+        return address().split("\\?", 2)[0].endsWith(ALERTS_PATH);
     }
 
     public boolean lacksPath() {
-        return url.equals(origin() + "/" + HIDDEN);
+        return address().equals(origin() + "/" + HIDDEN);
     }
 
     private String origin() {
@@ -72,13 +94,14 @@ public record SinkTarget(
 
     /** Whether it was copied from a listing, so that nothing can be sent to it. */
     public boolean lacksSecret() {
-        return url.endsWith(HIDDEN) || HIDDEN.equals(authorization);
+        return address().endsWith(HIDDEN) || HIDDEN.equals(authorization);
     }
 
     /** Its options as a statement gives them, with the secrets hidden. */
     @Override
     public String toString() {
-        return "connector = 'http', url = '" + withoutSecrets().url.replace("'", "''") + "', format = '" + format.word()
-                + "'" + (authorization == null ? "" : ", authorization = '" + HIDDEN + "'");
+        return "connector = 'http', url = '" + withoutSecrets().address().replace("'", "''") + "', format = '" + format.word()
+                + "'" + (authorization == null ? "" : ", authorization = '" + HIDDEN + "'")
+ + (minFiringMs() == DEFAULT_MIN_FIRING_MS ? "" : ", min_firing = '" + minFiringMs() / 1000 + " seconds'");
     }
 }

@@ -101,13 +101,7 @@ final class Settings {
     }
 
     private long lengthMs(String key, long defaultMs, long mostMs) {
-        SettingContext setting = byKey.get(key);
-        if (setting == null) {
-            return defaultMs;
-        }
-        long millis = setting.text != null
-                ? Durations.millis(Tokens.unquote(setting.text), setting.text)
-                : Durations.millis(setting.interval());
+        SettingContext setting = byKey.get(key); if (setting == null) { return defaultMs; } long millis = anyLengthMs(key, defaultMs);
         if (millis <= 0) {
             throw SqlErrors.bad(setting.start, key + " must be above zero");
         }
@@ -115,6 +109,17 @@ final class Settings {
             throw SqlErrors.pastLimit(setting.start, TimeUnit.MILLISECONDS.toDays(mostMs), "days of " + key);
         }
         return millis;
+    }
+
+    /** It may be zero or negative. */
+    long anyLengthMs(String key, long defaultMs) {
+        SettingContext setting = byKey.get(key);
+        if (setting == null) {
+            return defaultMs;
+        }
+        return setting.text != null
+                ? Durations.millis(Tokens.unquote(setting.text), setting.text)
+                : Durations.millis(setting.interval());
     }
 
     /** Null if the option was not given. */

@@ -16,17 +16,19 @@ import java.util.Optional;
 import java.util.regex.Pattern;
 import org.antlr.v4.runtime.Token;
 
-/** Plans the statements about sinks. No error quotes an option's value, since that may be a secret. */
+/** Plans the statements about sinks. No error quotes a url or an authorization, since those may be secrets. */
 final class SinkPlanner {
     private static final String CONNECTOR = "connector";
     private static final String URL = "url";
     private static final String FORMAT = "format";
     private static final String AUTHORIZATION = "authorization";
+    private static final String MIN_FIRING = "min_firing";
     private static final Pattern HEADER_VALUE = Pattern.compile("[!-~]([ -~]*[!-~])?");
     /** Stands for all that follows the server, or for the query string. */
     private static final Pattern HIDDEN_END = Pattern.compile("^([^/]*//[^/?]*/|.*\\?)" + SinkTarget.HIDDEN + "\\z");
 
     private static final int HIGHEST_PORT = 65_535;
+    private static final long LONGEST_MIN_FIRING_MS = 3_600_000;
 
     private SinkPlanner() {}
 
@@ -39,7 +41,7 @@ final class SinkPlanner {
                 create.start.getLine(),
                 Tokens.name(create.query),
                 targetOf(
-                        new Settings(List.of(create.settings()), List.of(CONNECTOR, URL, FORMAT, AUTHORIZATION)),
+                        new Settings(List.of(create.settings()), List.of(CONNECTOR, URL, FORMAT, AUTHORIZATION, MIN_FIRING)),
                         create.settings().start),
                 create.REPLACE() != null,
                 create.ifAbsent() != null);
@@ -72,7 +74,18 @@ final class SinkPlanner {
             settings.refuse(AUTHORIZATION, "must be printable ASCII with no space at either end, such as 'Bearer abc'");
         }
         faultOf(url).ifPresent(fault -> settings.refuse(URL, fault));
-        return new SinkTarget(format, url, authorization);
+        return new SinkTarget(format, url, authorization).withMinFiring(minFiringOf(settings, format));
+    }
+
+    private static long minFiringOf(Settings settings, SinkTarget.Format format) {
+        if (format != SinkTarget.Format.ALERTMANAGER) {
+            settings.refuse(MIN_FIRING, "is only for format = 'alertmanager'");
+        }
+        long ms = settings.anyLengthMs(MIN_FIRING, SinkTarget.DEFAULT_MIN_FIRING_MS);
+        if (ms < 0 || ms > LONGEST_MIN_FIRING_MS || ms % 1000 != 0) {
+            settings.refuse(MIN_FIRING, "must be a whole number of seconds, from 0 to 1 hour");
+        }
+        return ms;
     }
 
     private static Optional<String> faultOf(String url) {

@@ -19,12 +19,15 @@ public record SinkNotes(
     public static final SinkNotes NONE = new SinkNotes(ToldStretches.NONE, List.of(), null, List.of());
 
     /** Doubts that end within one such step are kept as one, so there are only a few. */
-    private static final long DOUBT_STEP_MS = 60_000;
+    private static final long DOUBT_STEP_MS = 15_000;
 
     /** A refresh that is under way. Alertmanager has been sent the keys whose hashes are below {@code nextHash}. */
     public record RefreshPlace(long begunAt, long nextHash) {}
 
-    /** A post from when the sink was at this cursor was never answered. Until the time, it could still arrive and fire what has been resolved since. */
+    /**
+     * Until the time, what the sink has posted from this cursor on may fire in Alertmanager, whatever is raised. Either a post was never
+     * answered and could still arrive, or its raises were left to fire for their least time.
+     */
     public record Doubt(long life, long after, long until) {}
 
     public SinkNotes withTelling(List<Notice> stretches) {

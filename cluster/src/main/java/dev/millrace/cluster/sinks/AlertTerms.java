@@ -1,0 +1,33 @@
+package dev.millrace.cluster.sinks;
+
+import java.util.Optional;
+import dev.millrace.cluster.view.SinkNotes;
+/**
+ * What, beside its time, decides how a sink writes an alert.
+ *
+ * @param minFiringMs a raise fires for so long after Alertmanager has taken it, however soon its key clears
+ */
+record AlertTerms(Seal seal, long minFiringMs) {
+    /** Alertmanager's own default for an alert that it does not hear of again. */
+    static final long LEAST_LEASE_MS = 300_000;
+
+    /** A post's alerts are dated at most so long before it is sent. */
+    static final long OLDEST_DATES_MS = 60_000;
+
+    /** For the post's way there, and for a clock that is ahead. */
+    private static final long SLACK_MS = 30_000;
+
+    boolean holdsRaises() {
+        return minFiringMs > 0;
+    }
+
+    /** An alert fires for so long after its date, unless it is resolved. So a raise has its least time even if nothing more is sent. */
+    long leaseMs() {
+        return Math.max(LEAST_LEASE_MS, minFiringMs + OLDEST_DATES_MS + SLACK_MS);
+    }
+
+    /** From where on the raises that have been posted are still within their least time. */
+    Optional<SinkNotes.Doubt> oldestHold(SinkNotes notes, long now) {
+        return holdsRaises() ? notes.oldestDoubt(now + leaseMs() - minFiringMs) : Optional.empty();
+    }
+}

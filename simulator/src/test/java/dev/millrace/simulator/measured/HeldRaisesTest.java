@@ -1,0 +1,179 @@
+package dev.millrace.simulator.measured;
+
+import dev.millrace.simulator.fleet.Shape;
+import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.api.Test;
+import java.util.Set;
+import java.util.Map;
+import java.util.List;
+import dev.millrace.simulator.fleet.Webhooks.Answer;
+import dev.millrace.simulator.fleet.Webhooks;
+/** Alertmanager's default route looks at a group every 5 minutes, and pages only for what fires then. So each raise must fire for longer. */
+class HeldRaisesTest {
+    private static final String URL = "http://127.0.0.1/api/v2/alerts";
+    private static final String ALARM = "CREATE OR REPLACE ALARM off ON s PER m RAISE WHEN v = 0;";
+    private static final String PAGE =
+            "CREATE OR REPLACE SINK page FROM off WITH (connector = 'http', url = '" + URL + "', format = 'alertmanager');";
+    private static final int SECONDS_TO_PAGE = 310;
+
+    private Desk desk = deskOf(1);
+    private final AlertmanagerModel manager = new AlertmanagerModel();
+    private int postsSeen;
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "restart", "DROP SINK page", "DROP ALARM off", "DROP ALARM off;" + ALARM, "PURGE ALARM off"})
+    void aShortRaiseFiresUntilItHasPagedAndThenEnds(String meanwhile) {
+        listAlerts();
+        run(1);
+        send(1, 0);
+        run(2);
+        if (meanwhile.equals("restart")) {
+            desk.fleet.hosts().forEach(host -> host.machine().kill());
+            run(10);
+        }
+        send(1, 230);
+        run(1);
+        if (meanwhile.contains(" ")) {
+            desk.sql(meanwhile);
+        }
+        assertFiresFor(SECONDS_TO_PAGE, "1");
+        run(150);
+        assertThat(firing("m")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "ALTER SINK page PAUSE", "DROP ALARM off"})
+    void aBacklogsRaisesHaveTheirTimeFromWhenTheyAreTaken(String meanwhile) {
+        run(1);
+        desk.fleet.webhooks().answerWith((node, url) -> Answer.REFUSES);
+        if (meanwhile.startsWith("ALTER")) {
+            desk.sql(meanwhile);
+        }
+        for (int meter = 1; meter <= 2; meter++) {
+            send(meter, 0);
+            run(1);
+            send(meter, 230);
+        }
+        run(470);
+        desk.sql((meanwhile.startsWith("DROP") ? meanwhile + ";" : "") + "ALTER SINK page RESUME");
+        desk.fleet.webhooks().answerWith((node, url) -> Answer.TAKES);
+        run(10);
+        assertFiresFor(SECONDS_TO_PAGE, "1", "2");
+    }
+
+    @Test
+    void anotherNodeFiresAHeldRaiseAgainAfterAlertmanagerRestarts() {
+desk = deskOf(3);
+        send(1, 0);
+        send(1, 230);
+        run(2);
+        manager.forget();
+ String first = posts().get(0).node();
+ desk.fleet.hosts().stream().filter(host -> host.address().equals(first)).forEach(host -> { host.hold(); host.machine().kill(); });
+        run(45);
+        assertThat(firing("m")).containsExactly("1");
+        assertThat(lastAlert().get("annotations")).asString().contains("cleared_at");
+    }
+
+    @Test
+    void theOptionShortensItAndALongRaiseEndsAtItsClear() {
+        desk.sql(PAGE.replace("format", "min_firing = '20 seconds', format"));
+        run(1);
+        send(1, 0);
+        send(2, 0);
+        send(1, 230);
+        assertFiresFor(20, "1", "2");
+        run(50);
+        assertThat(firing("m")).containsExactly("2");
+        send(3, 0);
+        send(2, 230);
+        run(1);
+        assertThat(firing("m")).containsExactly("3");
+    }
+
+    @Test
+    void aShelfEndsAHeldRaiseForGood() {
+        send(1, 0);
+        run(1);
+        desk.sql("SHELVE ALARM off FOR 40 SECONDS");
+        run(2);
+        send(1, 230);
+        send(1, 0);
+        send(1, 230);
+        assertFiresFor(100);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aStoppedAlarmsAlertsFireUntilItIsStartedAgain(boolean nodesRestart) {
+        desk.sql(PAGE.replace("format", "min_firing = '0 seconds', format"));
+        send(7, 0);
+        run(2);
+        desk.stop("off");
+        run(20);
+        if (nodesRestart) {
+            listAlerts();
+            desk.fleet.hosts().forEach(host -> host.machine().kill());
+        }
+        assertFiresFor(400, "7");
+        assertThat(firing("cause")).contains("stopped");
+
+        desk.sql(ALARM);
+        run(70);
+        assertThat(firing("m")).isEmpty();
+    }
+
+    private static Desk deskOf(int nodes) {
+        return new Desk(Shape.ofNodes(nodes), "CREATE STREAM s (m INT, v INT);" + ALARM + PAGE);
+    }
+
+    private List<Webhooks.Post> posts() {
+        return desk.fleet.webhooks().postsTo(URL);
+    }
+
+    private void assertFiresFor(int seconds, String... meters) {
+        for (int second = 0; second < seconds; second++) {
+            run(1);
+            assertThat(firing("m")).as("after %d s", second + 1).containsExactlyInAnyOrder(meters);
+        }
+    }
+
+    private Map<String, ?> lastAlert() {
+        return posts().stream()
+                .flatMap(post -> post.elements().stream())
+                .filter(alert -> alert.containsKey("endsAt"))
+                .reduce((earlier, later) -> later)
+                .orElseThrow();
+    }
+
+    private void send(int meter, int volts) {
+        desk.send(null, "{\"m\":" + meter + ",\"v\":" + volts + "}");
+    }
+
+    private void listAlerts() {
+        desk.fleet.webhooks().listAlertsWith(() -> {
+            passPostsOn();
+            return manager.listing(desk.now());
+        }, 500);
+    }
+
+    private void run(int seconds) {
+        desk.world.runFor(1000L * seconds);
+        passPostsOn();
+    }
+
+    private void passPostsOn() {
+        for (; postsSeen < posts().size(); postsSeen++) {
+            Webhooks.Post post = posts().get(postsSeen);
+            if (post.answer() != Answer.REFUSES) {
+                manager.take(post, post.at());
+            }
+        }
+    }
+
+    private Set<String> firing(String label) {
+        return manager.firing(label, desk.now());
+    }
+}
