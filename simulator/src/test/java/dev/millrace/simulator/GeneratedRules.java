@@ -31,17 +31,7 @@ final class GeneratedRules {
         for (int edits = 1 + random.nextInt(4); edits > 0; edits--) {
             next.edit();
         }
-        return next.hasSinkWithoutResults() ? edited() : next;
-    }
-
-    /** A cluster that has such a sink lets it wait, and an empty one refuses it. */
-    private boolean hasSinkWithoutResults() {
-        String sink = byName.get("hook");
-        if (sink == null) {
-            return false;
-        }
-        String query = byName.get(sink.replaceFirst("(?s).* FROM (\\w+).*", "$1"));
-        return query == null || query.contains("DISTINCT ON");
+        return next;
     }
 
     /** In another order each time. */

@@ -57,10 +57,10 @@ class GeneratedRulesTest {
         String before = export();
         String what = "from\n" + before + "\nto\n" + files + "\n";
         Map<String, Object> starts = starts();
-        List<String> foretold = outcomeOf(scene, "APPLY PRUNE DRY RUN;\n" + files);
+        List<String> foretold = outcomeOf(scene, "APPLY PRUNE DRY RUN AFRESH *;\n" + files);
         assertThat(export()).as("after a dry run %s", what).isEqualTo(before);
 
-        List<String> report = outcomeOf(scene, "APPLY PRUNE;\n" + files);
+        List<String> report = outcomeOf(scene, "APPLY PRUNE AFRESH *;\n" + files);
         assertThat(foretold).as("the dry run %s", what).isEqualTo(report);
         if (isRefusal(report)) {
             assertThat(export()).as("after a refusal %s", what).isEqualTo(before);

@@ -75,7 +75,7 @@ class RulesAsCodeTest {
         String rule = "CREATE QUERY a %s AS SELECT DISTINCT ON (k) k, id FROM s ORDER BY k, accepted_at DESC";
         apply("", rule.formatted("WITH (backfill = '1 second')"));
         assertThat(apply("", rule.formatted(""))).hasSize(1);
-        assertThat(apply("", rule.formatted("WITH (backfill = '1 second', retention = '1 hour')")))
+        assertThat(apply("AFRESH a", rule.formatted("WITH (backfill = '1 second', retention = '1 hour')")))
                 .hasSize(2);
         assertThat(apply("", rule.formatted("WITH (retention = '1 hour', BACKFILL = INTERVAL '2' SECOND)")))
                 .hasSize(1);
@@ -99,7 +99,8 @@ class RulesAsCodeTest {
                 .contains("is read by query twice", "cannot change its columns");
         assertThat(refusal(LOAD.replace("CREATE", "CREATE OR REPLACE").replace("'1'", "'2'")))
                 .contains("cannot change its windows");
-        assertThat(apply("", READERS + wider))
+        assertThat(refusal("APPLY;" + READERS + wider)).contains("high would start afresh and forget its keys, since it read twice");
+assertThat(apply("AFRESH high", READERS + wider))
                 .startsWith(
                         "changed query load: starts afresh, since it cannot go on from the old definition",
                         "changed query twice: starts afresh, since it read load",
@@ -129,8 +130,27 @@ class RulesAsCodeTest {
         scene.subscribe(0, "a");
         scene.world.runFor(1000);
         assertThat(scene.windows()).hasSize(1);
-        assertThat(apply("", alarm.replace("RAISE", "PER k RAISE")).get(0))
+        assertThat(apply("AFRESH a", alarm.replace("RAISE", "PER k RAISE")).get(0))
                 .startsWith("changed alarm a: starts afresh");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALARM a ON s PER k WHERE id <> %d RAISE WHEN SILENT FOR 2 SECONDS",
+                "QUERY a AS SELECT DISTINCT ON (k) k, id FROM s WHERE id <> %d ORDER BY k, accepted_at DESC",
+                "QUERY a AS SELECT * FROM s MATCH_RECOGNIZE (PARTITION BY k ORDER BY accepted_at MEASURES B.id AS last_id"
+                        + " PATTERN (A B) WITHIN INTERVAL '1' MINUTE DEFINE A AS id = 1, B AS id = %d)"
+            })
+    void nothingForgetsItsKeysUnlessTheRequestNamesIt(String rule) {
+        apply("", "CREATE " + rule.formatted(98));
+        String edited = "CREATE " + rule.formatted(99);
+        for (String options : List.of("", "PRUNE", "DRY RUN", "AFRESH b, q")) {
+            assertThat(refusal("APPLY " + options + ";" + edited)).contains("a would start afresh", "--afresh");
+        }
+        assertThat(refusal("APPLY AFRESH a b;" + edited)).contains("write APPLY");
+        assertThat(apply("DRY RUN AFRESH *", edited).get(0)).contains("a: starts afresh");
+        assertThat(apply("AFRESH b, A", edited).get(0)).contains("a: starts afresh");
     }
 
     @Test
@@ -189,7 +209,7 @@ class RulesAsCodeTest {
         String sink = "CREATE SINK feed FROM a WITH (connector = 'http', url = 'http://receiver/a', format = 'json');";
         apply("", sink + "CREATE ALARM a ON s PER id RAISE WHEN k > 0");
 
-        assertThat(scene.await(scene.node(0).sql("APPLY;" + sink + "CREATE ALARM a ON s PER k RAISE WHEN k > 0", null)))
+        assertThat(scene.await(scene.node(0).sql("APPLY AFRESH a;" + sink + "CREATE ALARM a ON s PER k RAISE WHEN k > 0", null)))
                 .hasSize(1);
     }
 
@@ -200,7 +220,7 @@ class RulesAsCodeTest {
 
         assertThat(apply("", alarm + "AVG(k * 2) > 1")).hasSize(1);
         assertThat(apply("", alarm + "AVG(k * 2) > 2")).startsWith("changed alarm a");
-        assertThat(apply("", alarm + "AVG(k * 2) > 2 REPORT AVG(k * 2) AS \"AVG(k*2)\"")
+        assertThat(apply("AFRESH a", alarm + "AVG(k * 2) > 2 REPORT AVG(k * 2) AS \"AVG(k*2)\"")
                         .get(0))
                 .contains("afresh");
     }
@@ -363,9 +383,9 @@ class RulesAsCodeTest {
         apply("", rules.replace("%s", "") + 1);
         scene.sql(0, "ALTER STREAM r ADD COLUMN note VARCHAR");
 
-        assertThat(apply("", rules.replace("%s", "") + 2).get(0).contains("afresh"))
+        assertThat(apply("AFRESH a", rules.replace("%s", "") + 2).get(0).contains("afresh"))
                 .isEqualTo(source.contains("*"));
-        assertThat(apply("", rules.replace("%s", ", note VARCHAR, more INT") + 3)
+        assertThat(apply("AFRESH a", rules.replace("%s", ", note VARCHAR, more INT") + 3)
                         .get(1)
                         .contains("afresh"))
                 .isEqualTo(source.contains("*"));
@@ -409,13 +429,11 @@ class RulesAsCodeTest {
     }
 
     @Test
-    @KnownBug(value = "R10", shows = "the same files, once the sink exists")
     void filesWhoseSinkFollowsAQueryThatTheyPruneAreRefused() {
         assertRefusedWithOrWithoutTheSink("", "followed");
     }
 
     @Test
-    @KnownBug(value = "R10", shows = "the same files, once the sink exists")
     void soAreFilesWhoseSinkFollowsAQueryThatHasBecomeDistinctOn() {
         assertRefusedWithOrWithoutTheSink(
                 "CREATE QUERY followed AS SELECT DISTINCT ON (id) id FROM s ORDER BY id, accepted_at DESC;",

@@ -46,6 +46,13 @@ public final class ApplyCommand extends ClientCommand {
             description = "Also drop your queries and alarms, or your team's, that are not in the files.")
     private boolean prune;
 
+    @Option(
+            names = "--afresh",
+            split = ",",
+            paramLabel = "NAME",
+            description = "Let these alarms, patterns and DISTINCT ONs forget their keys if they cannot be replaced. Give '*' for all.")
+    private List<String> afresh = new ArrayList<>();
+
     /** Gains a form that programs can parse. It is off because people read words more easily. It has no journal entry. */
     @Option(names = "--json", description = "Print the reply of POST /v1/sql.")
     private boolean json;
@@ -59,7 +66,7 @@ public final class ApplyCommand extends ClientCommand {
     @Override
     int run(MillraceClient client) throws IOException {
         Splice request = new Splice();
-        request.add("APPLY" + (prune ? " PRUNE" : "") + (dryRun ? " DRY RUN;" : ";"), new Splice.Origin("", 1, 0));
+        request.add("APPLY" + (prune ? " PRUNE" : "") + (dryRun ? " DRY RUN" : "") + (afresh.isEmpty() ? "" : " AFRESH " + String.join(", ", afresh)) + ";", new Splice.Origin("", 1, 0));
         RuleFiles.addAll(paths, request);
         try {
             if (json) {

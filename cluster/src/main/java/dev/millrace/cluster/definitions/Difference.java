@@ -96,6 +96,17 @@ final class Difference {
                 caller.require(Role.ADMIN);
             }
             Sink live = deployed.sink(rule.name());
+            // The sequencer checks only a sink that is new to its query.
+            if (statement instanceof Statement.CreateSink create
+                    && live != null
+                    && live.sendsTheSameAs(create)
+                    && !queries.suitsSink(live.query(), live.givesAlerts())) {
+                throw rule.refusal(
+                        ErrorCode.BAD_SQL,
+                        "sink " + rule.name().written() + " follows " + live.query().written() + ", but no "
+                                + (live.givesAlerts() ? "alarm" : "query that gives results")
+                                + " would have that name; keep one, or drop the sink and take it out of the rules");
+            }
             if (statement instanceof Statement.OrderSink order) {
                 boolean pauses = order.verb() == Statement.OrderSink.Verb.PAUSE;
                 if (live == null

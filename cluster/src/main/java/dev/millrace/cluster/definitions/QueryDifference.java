@@ -1,5 +1,6 @@
 package dev.millrace.cluster.definitions;
 
+import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.cluster.sequencer.statements.Replacement;
 import dev.millrace.cluster.view.ApplyPlan;
 import dev.millrace.cluster.view.Caller;
@@ -42,6 +43,7 @@ final class QueryDifference {
     private final Deployed deployed;
     private final Owners owners;
     private final StreamDifference streams;
+private final RuleSet.Afresh consent;
     private final Map<String, Rule> rules = new LinkedHashMap<>();
 
     /** The ALTER ... OWNER TO statements that change something, and their owners. */
@@ -67,9 +69,13 @@ final class QueryDifference {
     /** With the reason for each. */
     private final Map<String, String> afresh = new LinkedHashMap<>();
 
+/** Of the pending rules, once a sink has needed one. */
+private final Map<String, QueryPlan> newPlans = new HashMap<>();
+
     QueryDifference(RuleSet all, Deployed deployed, StreamDifference streams, Caller caller) {
         this.deployed = deployed;
         this.streams = streams;
+consent = all.afresh();
         owners = deployed.inventory.owners();
         readers = new Readers(deployed.inventory);
         all.of(Rule.Kind.QUERY).forEach(rule -> rules.put(rule.name().key(), rule));
@@ -115,10 +121,10 @@ final class QueryDifference {
                 .forEach(this::send);
         pruned.forEach(key -> restartReadersOf(key, "would be dropped"));
         for (List<String> stuck = irreplaceable(); !stuck.isEmpty(); stuck = irreplaceable()) {
-            stuck.forEach(key -> afresh.put(key, "starts afresh, since it cannot go on from the old definition"));
+            stuck.forEach(key -> afresh.put(key, "it cannot go on from the old definition"));
             stuck.forEach(key -> restartReadersOf(key, "must start afresh"));
         }
-        narrow.stream().filter(afresh::containsKey).forEach(key -> checkKeepsNothing(key, key, new HashSet<>()));
+        checkForgetsNothing();
         addDrops(edits);
         for (Rule rule : inOrder()) {
             rule.addTo(edits.statements, isReplacement(rule.name().key()));
@@ -180,22 +186,68 @@ final class QueryDifference {
         return changed;
     }
 
-    /** Such files may be the very ones that an earlier release applied with no change, so nobody expects them to cost anything. */
-    private void checkKeepsNothing(String key, String narrowKey, Set<String> seen) {
-        if (pruned.contains(key) || !seen.add(key)) {
+    /** A dead meter sends nothing that could raise it again. So an edit forgets no keys unless the request says that it may. */
+    private void checkForgetsNothing() {
+        List<String> forgetting = afresh.keySet().stream()
+                .filter(key -> !consent.allows(key) && keepsKeys(Objects.requireNonNull(live.get(key))))
+                .toList();
+        if (forgetting.isEmpty()) {
             return;
         }
-        RegisteredQuery query = Objects.requireNonNull(live.get(key)).registration();
-        if (query.isAlarm() || query.keepsLatestRows() || query.findsPatterns()) {
-            throw Objects.requireNonNull(rules.get(narrowKey))
-                    .refusal(
-                            ErrorCode.NAME_IN_USE,
-                            "the * of " + narrowKey + " lacks a column that its stream gained earlier, and to add it "
-                                    + key
-                                    + " would start afresh and forget its keys; to keep them, move that column to an ALTER STREAM in"
-                                    + " the rules, or else drop " + key + " first");
+        String first = forgetting.get(0);
+        List<String> names = forgetting.stream()
+                .map(key -> Objects.requireNonNull(rules.get(key)).name().sql())
+                .toList();
+        String hint = narrow.stream()
+                .filter(afresh::containsKey)
+                .findFirst()
+                .map(key -> "; the * of " + key + " lacks a column that its stream gained earlier, and stays as it is if you move"
+                        + " that column to an ALTER STREAM in the rules")
+                .orElse("");
+        throw Objects.requireNonNull(rules.get(first))
+                .refusal(
+                        ErrorCode.NAME_IN_USE,
+                        names.get(0) + " would start afresh and forget its keys, since " + reasonForAfresh(first)
+                                + "; to accept that, name " + Name.someOf(names) + " in --afresh, or after APPLY ... AFRESH" + hint);
+    }
+
+    /** Whether it, or one of its subqueries, is an alarm, a pattern or a DISTINCT ON. */
+    private boolean keepsKeys(QueryInfo query) {
+        RegisteredQuery own = query.registration();
+        return own.isAlarm()
+                || own.keepsLatestRows()
+                || own.findsPatterns()
+                || subqueriesOf(query).anyMatch(this::keepsKeys);
+    }
+
+    private String reasonForAfresh(String key) {
+        return deployed.inventory.stops().containsKey(key) ? "it had stopped" : Objects.requireNonNull(afresh.get(key));
+    }
+
+    /** Call it after {@link #addTo}. Whether the name will then have a query that such a sink can follow. */
+    boolean suitsSink(Name name, boolean needsAlarm) {
+        String key = name.key();
+        QueryInfo query = live.get(key);
+        if (pending.containsKey(key) && !isReplacement(key)) {
+            QueryPlan plan = Objects.requireNonNull(newPlans().get(key));
+            return needsAlarm ? plan instanceof QueryPlan.Alarm : !(plan instanceof QueryPlan.Latest);
         }
-        readers.of(key).forEach(reader -> checkKeepsNothing(reader.name().key(), narrowKey, seen));
+        return query != null
+                && !pruned.contains(key)
+                && (needsAlarm ? query.registration().isAlarm() : !query.registration().keepsLatestRows());
+    }
+
+    private Map<String, QueryPlan> newPlans() {
+        if (newPlans.isEmpty()) {
+            tryOut(List.copyOf(inOrder()), statement -> {
+                if (statement instanceof Statement.RepeatQuery faulty) {
+                    throw new MillraceException(ErrorCode.BAD_SQL, faulty.fault());
+                } else if (statement instanceof Statement.CreateQuery create) {
+                    newPlans.put(create.name().key(), create.plan());
+                }
+            });
+        }
+        return newPlans;
     }
 
     private boolean hasOtherColumns(Statement.CreateQuery create) {
@@ -217,13 +269,9 @@ final class QueryDifference {
 
     private Set<List<String>> columnsOf(QueryInfo query) {
         Set<List<String>> columns = new HashSet<>(Set.of(query.columnNames()));
-        Stream.ofNullable(deployed.inventory.derived().get(query.registration().streamId()))
-                .flatMap(results -> results.plan().inputs().stream())
-                .filter(input -> input.query().isInternal())
-                .flatMap(input -> Stream.ofNullable(live.get(input.query().key())))
-                .forEach(subquery -> columns.addAll(columnsOf(subquery)));
-        return columns;
-    }
+        subqueriesOf(query).forEach(subquery -> columns.addAll(columnsOf(subquery))); return columns; }
+
+private Stream<QueryInfo> subqueriesOf(QueryInfo query) { return Stream.ofNullable(deployed.inventory.derived().get(query.registration().streamId())) .flatMap(results -> results.plan().inputs().stream()) .filter(input -> input.query().isInternal()) .flatMap(input -> Stream.ofNullable(live.get(input.query().key()))); }
 
     /** A query may reach a stream through its own subqueries. */
     private Set<String> keysOf(Predicate<RegisteredQuery> onStream) {
@@ -287,7 +335,7 @@ final class QueryDifference {
         }
         for (QueryInfo reader : staying) {
             String key = reader.name().key();
-            if (afresh.putIfAbsent(key, "starts afresh, since it read " + input) == null) {
+            if (afresh.putIfAbsent(key, "it read " + input) == null) {
                 send(Objects.requireNonNull(rules.get(key)));
                 restartReadersOf(key, "must start afresh");
             }
@@ -334,12 +382,12 @@ final class QueryDifference {
                 running,
                 (Definition.OfQuery) definitions.get(definitions.size() - 1),
                 new StreamInfo(stream == null ? -1 : stream.id(), create.stream(), create.schema(), 0, 0));
-        if (replacement.changesAnAlarmsRetention()) {
+        if (replacement.changesAnAlarmsRetention() && !consent.allows(key)) {
             throw Objects.requireNonNull(rules.get(key))
                     .refusal(
                             ErrorCode.NAME_IN_USE,
                             "alarm " + create.name().written()
-                                    + " would forget its raised keys to get another retention; keep its retention, or send DROP ALARM first");
+                                    + " would forget its raised keys to get another retention; keep its retention, or name it in --afresh");
         }
         return replacement.isPossible(isRead, deployed.underCounters.contains(key), deployed.time);
     }
@@ -384,9 +432,7 @@ final class QueryDifference {
     private void report(Rule rule, Edits edits) {
         String key = rule.name().key();
         String note = Stream.of(
-                        afresh.containsKey(key) && deployed.inventory.stops().containsKey(key)
-                                ? "starts afresh, since it had stopped"
-                                : afresh.get(key),
+                        afresh.containsKey(key) ? "starts afresh, since " + reasonForAfresh(key) : null,
                         gifts.containsKey(key) ? "belongs to " + gifts.get(key).getValue() : null)
                 .filter(Objects::nonNull)
                 .collect(Collectors.joining("; "));

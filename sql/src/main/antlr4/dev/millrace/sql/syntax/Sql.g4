@@ -21,7 +21,7 @@ statement
     | verb=DROP SINK ifPresent? name EOF                                  # orderSink
     | ALTER SINK name verb=(PAUSE | RESUME) EOF                           # orderSink
     | ownership EOF                                                       # alterOwnership
-    | APPLY name* EOF                                                     # apply
+    | APPLY (name | ',' | '*')* EOF                                       # apply
     | write settings* EOF                                                 # writeRows
     | inquiry EOF                                                         # ask
     ;

@@ -15,7 +15,16 @@ import org.antlr.v4.runtime.Token;
 import org.jspecify.annotations.Nullable;
 
 /** A request that begins with APPLY. Its other statements say what should exist, in any order. Most of them change nothing, so they are not parsed here. */
-public record RuleSet(boolean prunes, boolean isDryRun, List<Rule> rules) {
+public record RuleSet(boolean prunes, boolean isDryRun, Afresh afresh, List<Rule> rules) {
+    /** The rules that may forget what they keep for each key, by the keys of their names. */
+    public record Afresh(boolean isAll, Set<String> keys) {
+        public boolean allows(String key) {
+            return isAll || keys.contains(key);
+        }
+    }
+
+    private static final String USAGE = "write APPLY [PRUNE] [DRY RUN] [AFRESH name, ... | AFRESH *], a semicolon, and then the definitions";
+
     private static final Map<List<Integer>, Rule.Kind> KINDS = Map.ofEntries(
             Map.entry(List.of(SqlLexer.CREATE, SqlLexer.STREAM), Rule.Kind.STREAM),
             Map.entry(List.of(SqlLexer.CREATE, SqlLexer.TABLE), Rule.Kind.STREAM),
@@ -44,10 +53,11 @@ public record RuleSet(boolean prunes, boolean isDryRun, List<Rule> rules) {
     public static RuleSet read(String request) {
         StatementReader reader = new StatementReader(request);
         List<Token> apply = reader.skim();
-        String options = apply.stream().skip(1).map(Tokens::keyword).collect(Collectors.joining(" "));
+        List<String> words = apply.stream().skip(1).map(Tokens::keyword).takeWhile(word -> !word.equals("AFRESH")).toList();
+String options = String.join(" ", words);
         if (!OPTIONS.contains(options)) {
-            throw SqlErrors.bad(apply.get(1), "write APPLY [PRUNE] [DRY RUN], a semicolon, and then the definitions");
-        }
+            throw SqlErrors.bad(apply.get(1), USAGE); }
+Afresh afresh = afreshOf(apply.subList(1 + words.size(), apply.size()));
         List<Rule> rules = new ArrayList<>();
         Map<Rule.Kind, Set<String>> taken = new EnumMap<>(Rule.Kind.class);
         for (List<Token> tokens = reader.skim(); !tokens.isEmpty(); tokens = reader.skim()) {
@@ -62,7 +72,23 @@ public record RuleSet(boolean prunes, boolean isDryRun, List<Rule> rules) {
             }
             rules.add(rule);
         }
-        return new RuleSet(options.contains("PRUNE"), options.contains("DRY RUN"), rules);
+        return new RuleSet(options.contains("PRUNE"), options.contains("DRY RUN"), afresh, rules); }
+
+    /** The clause is empty, or begins with its word. */
+    private static Afresh afreshOf(List<Token> clause) {
+        if (clause.size() == 2 && clause.get(1).getText().equals("*")) {
+            return new Afresh(true, Set.of());
+        } else if (clause.size() % 2 != 0) {
+            throw SqlErrors.bad(clause.get(clause.size() - 1), USAGE);
+        }
+        Set<String> keys = new HashSet<>();
+        for (int at = 1; at < clause.size(); at += 2) {
+            if (at > 1 && !clause.get(at - 1).getText().equals(",")) {
+                throw SqlErrors.bad(clause.get(at - 1), USAGE);
+            }
+            keys.add(Tokens.name(clause.get(at)).key());
+        }
+        return new Afresh(false, keys);
     }
 
     /** A row of the reply, in words. */
