@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.sql.syntax.RuleSet;
-import dev.millrace.testkit.KnownBug;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;

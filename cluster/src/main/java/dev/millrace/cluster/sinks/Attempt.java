@@ -351,7 +351,13 @@ private long steadyDate() {
         if (earlier != null) {
             move(null, this::close);
         } else if (life == null) {
-            tellOfLoss(position.after(), view.time(), position.over());
+            // A name's windows never overlap, so the loss ends where the next query's begin.
+            long end = Lives.after(sink.query(), position.life(), view.catalog()).stream()
+                    .mapToLong(QueryInfo::givesEndsAfter)
+                    .filter(next -> next > position.after())
+                    .findFirst()
+                    .orElse(view.time());
+            tellOfLoss(position.after(), end, position.over());
         } else {
             busy = true;
             context.delivery().passNextDeleted(sink.query(), position.after(), kept -> {

@@ -1,5 +1,7 @@
 package dev.millrace.server.runtime;
 
+import java.util.List;
+import java.net.InetAddress;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
@@ -37,7 +39,10 @@ final class ReceiverConnections implements HttpClientConnectionOperator {
         public void setSoLinger(boolean on, int seconds) {}
     }
 
-    private ReceiverConnections() {}
+    /** For all but a host's last address together. It is half of a post's time. */
+private static final int EARLIER_ADDRESSES_MS = 5_000;
+
+private ReceiverConnections() {}
 
     /** No sink waits for another's connection. Each has at most two in use. */
     static HttpClientConnectionManager newPool() {
@@ -55,7 +60,6 @@ final class ReceiverConnections implements HttpClientConnectionOperator {
         return pool;
     }
 
-    /** The socket is bound first, so that a cancel ends any wait. */
     @Override
     public void connect(
             ManagedHttpClientConnection connection,
@@ -65,12 +69,28 @@ final class ReceiverConnections implements HttpClientConnectionOperator {
             SocketConfig config,
             HttpContext context)
             throws IOException {
-        Socket socket = new UnresettingSocket();
-        connection.bind(socket);
-        socket.setTcpNoDelay(true);
-        socket.connect(new InetSocketAddress(host.getHostName(), host.getPort()));
+        connectToAny(connection, List.of(InetAddress.getAllByName(host.getHostName())), host.getPort());
         if (URIScheme.HTTPS.same(host.getSchemeName())) {
             upgrade(connection, host, context);
+        }
+    }
+
+    /** Tries them in order. Each socket is bound first, so that a cancel ends any wait. */
+    static void connectToAny(ManagedHttpClientConnection connection, List<InetAddress> addresses, int port) throws IOException {
+        for (int tried = 1; ; tried++) {
+            boolean isLast = tried == addresses.size();
+            Socket socket = new UnresettingSocket();
+            connection.bind(socket);
+            try {
+                socket.setTcpNoDelay(true);
+                socket.connect(new InetSocketAddress(addresses.get(tried - 1), port), isLast ? 0 : EARLIER_ADDRESSES_MS / addresses.size());
+                return;
+            } catch (IOException unreached) {
+                socket.close();
+                if (isLast || !connection.isOpen()) {
+                    throw unreached;
+                }
+            }
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.millrace.server.runtime;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,6 +20,16 @@ import org.junit.jupiter.params.provider.ValueSource;
 class HttpReceiversTest {
     private static final String OK = "HTTP/1.1 200 OK\r\nContent-Length: 0";
     private static final Bytes BODY = Bytes.of("[]".getBytes(StandardCharsets.UTF_8));
+
+    @Test
+    void aHostsNextAddressIsTriedIfOneRefuses() throws Exception {
+        try (ServerSocket receiver = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"));
+                ReceiverConnection connection = new ReceiverConnection()) {
+            ReceiverConnections.connectToAny(
+                    connection, List.of(InetAddress.getByName("127.0.0.2"), receiver.getInetAddress()), receiver.getLocalPort());
+            assertThat(connection.getRemoteAddress()).isEqualTo(receiver.getLocalSocketAddress());
+        }
+    }
 
     @Test
     void aListEndsWhenItsReaderThrows() throws Exception {

@@ -10,7 +10,6 @@ import dev.millrace.simulator.fleet.Host;
 import dev.millrace.simulator.fleet.Shape;
 import dev.millrace.simulator.fleet.Webhooks;
 import dev.millrace.simulator.fleet.Webhooks.Answer;
-import dev.millrace.testkit.KnownBug;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashSet;
@@ -381,7 +380,6 @@ assertThat(posts(desk).stream().map(post -> List.of(post.key(), post.body())).di
     }
 
     @Test
-    @KnownBug(value = "N37", shows = "the end of the lost stretch")
     void theLossOfAnExpiredQueryEndsBeforeTheNextOnesResults() {
         String query = "CREATE QUERY q WITH (retention = '%s') AS SELECT m FROM s;";
         Desk desk = new Desk(ALARM + query.formatted("20 seconds") + sink("feed", "q", URL, "json"));
