@@ -53,7 +53,9 @@ class SinksOnAClusterTest {
                 Alertmanager alertmanager = new Alertmanager(dir, pager);
                 MillraceClient client = MillraceClient.connect(
                         cluster.nodes().stream().map(LocalNode::url).toList())) {
-            client.sql(exampleOfTheManual().replace("http://127.0.0.1:9093/api/v2/alerts", alertmanager.alertsUrl()).replace("'alertmanager'", "'alertmanager', min_firing = '0 seconds'"));
+            client.sql(exampleOfTheManual()
+                    .replace("http://127.0.0.1:9093/api/v2/alerts", alertmanager.alertsUrl())
+                    .replace("'alertmanager'", "'alertmanager', min_firing = '0 seconds'"));
             client.sql(FEED.formatted(webhook.url()));
             send(cluster, "7,0\n8,0");
             await(() -> tries.get() >= 2);

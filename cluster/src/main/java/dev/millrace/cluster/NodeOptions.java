@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * How a node was started.
  *
  * @param join nodes of the cluster. If it is new, the first few found it, so they must all be given the same list.
- * @param rack this node's failure domain, or null for one of its own
+ * @param rack this node's failure domain, or null for that of its host
  * @param router the name of the routing rule
  * @param shardBudget the units of work a second that the large queries of an ordinary shard may cost together, past
  *     which the costliest are split off

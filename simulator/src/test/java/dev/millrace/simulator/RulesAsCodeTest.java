@@ -98,8 +98,9 @@ class RulesAsCodeTest {
                 .contains("is read by query twice", "cannot change its columns");
         assertThat(refusal(LOAD.replace("CREATE", "CREATE OR REPLACE").replace("'1'", "'2'")))
                 .contains("cannot change its windows");
-        assertThat(refusal("APPLY;" + READERS + wider)).contains("high would start afresh and forget its keys, since it read twice");
-assertThat(apply("AFRESH high", READERS + wider))
+        assertThat(refusal("APPLY;" + READERS + wider))
+                .contains("high would start afresh and forget its keys, since it read twice");
+        assertThat(apply("AFRESH high", READERS + wider))
                 .startsWith(
                         "changed query load: starts afresh, since it cannot go on from the old definition",
                         "changed query twice: starts afresh, since it read load",
@@ -208,7 +209,8 @@ assertThat(apply("AFRESH high", READERS + wider))
         String sink = "CREATE SINK feed FROM a WITH (connector = 'http', url = 'http://receiver/a', format = 'json');";
         apply("", sink + "CREATE ALARM a ON s PER id RAISE WHEN k > 0");
 
-        assertThat(scene.await(scene.node(0).sql("APPLY AFRESH a;" + sink + "CREATE ALARM a ON s PER k RAISE WHEN k > 0", null)))
+        assertThat(scene.await(scene.node(0)
+                        .sql("APPLY AFRESH a;" + sink + "CREATE ALARM a ON s PER k RAISE WHEN k > 0", null)))
                 .hasSize(1);
     }
 

@@ -1,9 +1,9 @@
 package dev.millrace.sql;
 
-import dev.millrace.sql.plan.SinkTarget;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.millrace.sql.plan.SinkTarget;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -58,11 +58,13 @@ final class SinkSqlTest {
     void itsLeastFiringTimeIsShownAndStaysApartFromItsSecrets() {
         SinkTarget stored = new SinkTarget(SinkTarget.Format.ALERTMANAGER, "https://h/a?sesame", null);
         SinkTarget shown = stored.withMinFiring(20_000).withoutSecrets();
-        assertThat(shown.toString()).endsWith("url = 'https://h/<hidden>', format = 'alertmanager', min_firing = '20 seconds'");
+        assertThat(shown.toString())
+                .endsWith("url = 'https://h/<hidden>', format = 'alertmanager', min_firing = '20 seconds'");
         assertThat(shown.lacksSecret()).isTrue();
         assertThat(shown.withSecretsOf(stored).address()).isEqualTo("https://h/a?sesame");
         assertThat(shown.withSecretsOf(stored).minFiringMs()).isEqualTo(20_000);
-        assertThat(stored.withoutSecrets().withSecretsOf(stored.withMinFiring(0))).isEqualTo(stored);
+        assertThat(stored.withoutSecrets().withSecretsOf(stored.withMinFiring(0)))
+                .isEqualTo(stored);
     }
 
     @Test

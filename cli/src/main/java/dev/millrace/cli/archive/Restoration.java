@@ -10,22 +10,31 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** One restore: it shows its progress, and says what it brought back. */
 public final class Restoration implements AutoCloseable {
     private final ArchiveStore store;
     private final PrintWriter err;
     private final Restorer restorer;
+    private final List<Restorer.Kept> kept;
     private final BackupKey key;
     private Lacks lacks = Lacks.NONE;
 
+    /** Of the newest backup. */
     public Restoration(ArchiveStore store, PrintWriter err) {
+        this(store, new Restorer(store, Restoration::runTogether), err);
+    }
+
+    Restoration(ArchiveStore store, Restorer restorer, PrintWriter err) {
         this.store = store;
         this.err = err;
-        restorer = new Restorer(store, Restoration::runTogether);
+        this.restorer = restorer;
+        kept = Restorer.keptIn(store);
         key = new BackupKey(err);
         key.tellOfLocked(restorer.view());
     }
@@ -69,7 +78,27 @@ public final class Restoration implements AutoCloseable {
         if (!tokens().isEmpty()) {
             lines.add("These tokens work again, even if they were revoked after that: " + String.join(", ", tokens()));
         }
-        return String.join(System.lineSeparator(), lines);
+        return String.join(System.lineSeparator(), lines) + wordsOfKept();
+    }
+
+    /** A line for each earlier backup, to follow other text. */
+    public String wordsOfKept() {
+        return kept.stream()
+                .map(each -> System.lineSeparator() + "The archive keeps a backup from before "
+                        + Terminal.plain(each.deletion()) + ", which --as-of " + Instant.ofEpochMilli(each.asOf())
+                        + " restores.")
+                .collect(Collectors.joining());
+    }
+
+    public void writeKept(JsonGenerator out) throws IOException {
+        out.writeArrayFieldStart("kept");
+        for (Restorer.Kept each : kept) {
+            out.writeStartObject();
+            out.writeNumberField("as_of", each.asOf());
+            out.writeStringField("before", each.deletion());
+            out.writeEndObject();
+        }
+        out.writeEndArray();
     }
 
     public void writeFields(JsonGenerator out) throws IOException {

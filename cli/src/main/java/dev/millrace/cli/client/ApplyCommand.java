@@ -50,7 +50,8 @@ public final class ApplyCommand extends ClientCommand {
             names = "--afresh",
             split = ",",
             paramLabel = "NAME",
-            description = "Let these alarms, patterns and DISTINCT ONs forget their keys if they cannot be replaced. Give '*' for all.")
+            description =
+                    "Let these alarms, patterns and DISTINCT ONs forget their keys if they cannot be replaced. Give '*' for all.")
     private List<String> afresh = new ArrayList<>();
 
     /** Gains a form that programs can parse. It is off because people read words more easily. It has no journal entry. */
@@ -66,7 +67,10 @@ public final class ApplyCommand extends ClientCommand {
     @Override
     int run(MillraceClient client) throws IOException {
         Splice request = new Splice();
-        request.add("APPLY" + (prune ? " PRUNE" : "") + (dryRun ? " DRY RUN" : "") + (afresh.isEmpty() ? "" : " AFRESH " + String.join(", ", afresh)) + ";", new Splice.Origin("", 1, 0));
+        request.add(
+                "APPLY" + (prune ? " PRUNE" : "") + (dryRun ? " DRY RUN" : "")
+                        + (afresh.isEmpty() ? "" : " AFRESH " + String.join(", ", afresh)) + ";",
+                new Splice.Origin("", 1, 0));
         RuleFiles.addAll(paths, request);
         try {
             if (json) {

@@ -90,12 +90,14 @@ public final class BackupCommand extends ClientCommand {
             Lacks found = restoration.check();
             String asOf = "as of " + Terminal.time(restoration.endTime());
             reporter.report(
-                    found.any()
-                            ? place + " can be restored, " + asOf + ", but " + Terminal.plain(found.words())
-                            : place + " is whole, " + asOf,
+                    (found.any()
+                                    ? place + " can be restored, " + asOf + ", but " + Terminal.plain(found.words())
+                                    : place + " is whole, " + asOf)
+                            + restoration.wordsOfKept(),
                     out -> {
                         out.writeNumberField("as_of", restoration.endTime());
                         Restoration.writeLacks(found, out);
+                        restoration.writeKept(out);
                     });
         }
     }

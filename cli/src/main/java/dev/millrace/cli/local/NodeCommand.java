@@ -44,7 +44,10 @@ public final class NodeCommand implements Callable<Integer> {
                             + " same list, start all that it names, and run 'millrace init' unless all are on loopback. Unless it names another node, this one runs alone and none can join it.")
     private List<Address> join = new ArrayList<>();
 
-    @Option(names = "--rack", paramLabel = "NAME", description = "Its failure domain. Default: one of its own.")
+    @Option(
+            names = "--rack",
+            paramLabel = "NAME",
+            description = "Its failure domain. Default: the host in its address, or on loopback one of its own.")
     private @Nullable String rack;
 
     /**

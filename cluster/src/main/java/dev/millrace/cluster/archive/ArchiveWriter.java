@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -28,6 +29,9 @@ final class ArchiveWriter {
     private final Set<Blob> stored = new LinkedHashSet<>();
 
     private Map<List<Entry>, Blob> indexes;
+    /** The oldest first, each with its blobs. */
+    private final Map<KeptState, List<Blob>> kept = new LinkedHashMap<>();
+
     private Manifest manifest;
     private long nextNumber;
     private boolean isAbandoned;
@@ -43,6 +47,12 @@ final class ArchiveWriter {
         found = found != null ? found : new Manifest(0, 0, id, null, List.of());
         ArchiveReader reader = new ArchiveReader(store, found, false);
         indexes = reader.indexes();
+        for (KeptState state : KeptState.in(store)) {
+            kept.put(
+                    state,
+                    blobsOf(new ArchiveReader(store, state.asManifest(found.writer()), true).indexes())
+                            .toList());
+        }
         manifest = new Manifest(found.level(), found.clusterId(), id, found.end(), found.indexes());
         // A failed run's leftovers may leave no room for the manifest, so they go first where that is safe.
         if (!store.isLocked()) {
@@ -61,6 +71,10 @@ final class ArchiveWriter {
     @Nullable
     Head end() {
         return manifest.end();
+    }
+
+    Manifest manifest() {
+        return manifest;
     }
 
     Stream<Entry> committed() {
@@ -105,8 +119,12 @@ final class ArchiveWriter {
         return reader()::read;
     }
 
-    /** Each unit has an index, and so has each folder of packs. So a commit writes few, however long the log is. */
-    void commit(Inventory at, Stream<Entry> entries) {
+    /**
+     * Each unit has an index, and so has each folder of packs. So a commit writes few, however long the log is.
+     *
+     * @param deletion what has been deleted since the last commit, which is then kept
+     */
+    void commit(Inventory at, Optional<String> deletion, Stream<Entry> entries) {
         Invariants.check(!isAbandoned, "a backup that was refused does not go on");
         Map<Object, List<Entry>> groups = entries.collect(Collectors.groupingBy(
                 entry -> entry instanceof Entry.Pack pack ? pack.blob().folder() : ((Entry.UnitCopy) entry).unit(),
@@ -127,10 +145,36 @@ final class ArchiveWriter {
         } else if (!found.equals(manifest)) {
             throw ArchiveStore.away(store.place());
         }
+        reviewKept(deletion, at.stock().head().time());
         manifest =
                 new Manifest(at.level(), at.stock().clusterId(), id, at.stock().head(), List.copyOf(next.values()));
         manifest.saveIn(store);
         indexes = next;
+    }
+
+    private void reviewKept(Optional<String> deletion, long now) {
+        List<KeptState> before = List.copyOf(kept.keySet());
+        kept.keySet().removeIf(state -> state.keptUntil() <= now);
+        Head end = manifest.end();
+        // A run that was killed may have kept it already.
+        if (end != null
+                && deletion.isPresent()
+                && kept.keySet().stream().noneMatch(state -> state.end().equals(end))) {
+            kept.put(
+                    new KeptState(
+                            manifest.level(),
+                            manifest.clusterId(),
+                            end,
+                            manifest.indexes(),
+                            deletion.get(),
+                            now + KeptState.KEPT_MS),
+                    blobsOf(indexes).toList());
+            kept.keySet().retainAll(KeptState.thinned(List.copyOf(kept.keySet())));
+        }
+        List<KeptState> after = List.copyOf(kept.keySet());
+        if (!after.equals(before)) {
+            KeptState.save(after, store);
+        }
     }
 
     /** The archive as it was last committed. */
@@ -164,6 +208,13 @@ final class ArchiveWriter {
     }
 
     private Stream<Blob> committedBlobs() {
-        return Stream.concat(indexes.values().stream(), committed().flatMap(Entry::blobs));
+        return Stream.concat(blobsOf(indexes), kept.values().stream().flatMap(List::stream))
+                .distinct();
+    }
+
+    private static Stream<Blob> blobsOf(Map<List<Entry>, Blob> indexes) {
+        return Stream.concat(
+                indexes.values().stream(),
+                indexes.keySet().stream().flatMap(List::stream).flatMap(Entry::blobs));
     }
 }

@@ -6,6 +6,7 @@ import dev.millrace.cluster.backup.Unit;
 import dev.millrace.cluster.control.BackupProgress;
 import dev.millrace.cluster.control.CutHolds;
 import dev.millrace.cluster.ticks.Head;
+import dev.millrace.engine.time.Edition;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -15,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -256,11 +258,23 @@ public final class Archiver {
         Set<Unit> needed = stock.needs().stream().map(Stock.Need::unit).collect(Collectors.toSet());
         units.keySet().retainAll(needed);
         triedAt.keySet().retainAll(needed);
+        Optional<String> deletion = archive.end() != null && keepsStates(inventory)
+                ? log.deletions.between(
+                        () -> new Restorer(store, Restorer.ALONE, archive.manifest(), true).view(), stock)
+                : Optional.empty();
         archive.commit(
-                inventory, Stream.concat(Stream.concat(state.entries(), units.values().stream()), log.packsAt(stock)));
+                inventory,
+                deletion,
+                Stream.concat(Stream.concat(state.entries(), units.values().stream()), log.packsAt(stock)));
+        log.deletions.onCommit();
         wholeAsOfMs = beganMs;
         source.tell(new BackupProgress(follows, stock.head().time()));
         return true;
+    }
+
+    /** The command of the release before would delete their blobs. */
+    private static boolean keepsStates(Inventory inventory) {
+        return inventory.level() >= Edition.NINTH.level();
     }
 
     private boolean isMet(Stock.Need need) {

@@ -31,6 +31,8 @@ final class LogCopier {
 
     private record Wanted(long tickIndex, long tickTime, TickBatch batch) {}
 
+    final Deletions deletions = new Deletions();
+
     private final Source source;
     private final Runnable onOmission;
     private final ArchiveWriter archive;
@@ -86,6 +88,7 @@ final class LogCopier {
             if (!wanted.isEmpty()) {
                 copyBatches(stock);
             } else if (lastIndex + 1 < stock.cut().firstKeptTick()) {
+                deletions.onTicksMissed();
                 lastIndex = stock.cut().firstKeptTick() - 1;
                 wholeFrom = stock.head().index();
             } else {
@@ -109,6 +112,7 @@ final class LogCopier {
         Invariants.check(tick.index() == lastIndex + 1, "ticks are copied in order");
         ticks.add(tick.index(), tick.time(), out -> Codec.of(Tick.class).write(SinkSecrets.hiddenIn(tick), out));
         tick.batches().forEach(batch -> wanted.add(new Wanted(tick.index(), tick.time(), batch)));
+        deletions.take(tick);
         lastIndex = tick.index();
         lastTime = tick.time();
     }
@@ -156,7 +160,7 @@ final class LogCopier {
         wholeFrom = now.head().index();
     }
 
-    private static Map<Integer, Stock.Retention> streamsOf(Stock stock) {
+    static Map<Integer, Stock.Retention> streamsOf(Stock stock) {
         return stock.streams().stream().collect(Collectors.toMap(Stock.Retention::streamId, stream -> stream));
     }
 

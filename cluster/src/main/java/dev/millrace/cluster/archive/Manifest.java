@@ -35,11 +35,7 @@ record Manifest(
         if (stored == null) {
             return null;
         }
-        ByteReader in = new ByteReader(stored);
-        if (stored.length() < 2 * Integer.BYTES
-                || in.getInt() != stored.slice(Integer.BYTES, in.remaining()).checksum()) {
-            throw ArchiveReader.damage(store, NAME, "fails its checksum");
-        }
+        ByteReader in = checked(stored, NAME, store);
         int level = in.getInt();
         if (level > Build.THIS.level()) {
             throw ArchiveReader.refusal(store, "was written by a later release");
@@ -71,12 +67,21 @@ record Manifest(
         ByteWriter checked = new ByteWriter().putInt(level);
         CODEC.write(new Stored(clusterId, writer, end, indexes), checked);
         store.flush();
-        store.put(
-                NAME,
-                new ByteWriter()
-                        .putInt(checked.view().checksum())
-                        .putRaw(checked.view())
-                        .view());
+        store.put(NAME, withChecksum(checked.view()));
         store.flush();
+    }
+
+    static Bytes withChecksum(Bytes content) {
+        return new ByteWriter().putInt(content.checksum()).putRaw(content).view();
+    }
+
+    /** Reads what follows the object's checksum. */
+    static ByteReader checked(Bytes stored, String name, ArchiveStore store) {
+        ByteReader in = new ByteReader(stored);
+        if (stored.length() <= Integer.BYTES
+                || in.getInt() != stored.slice(Integer.BYTES, in.remaining()).checksum()) {
+            throw ArchiveReader.damage(store, name, "fails its checksum");
+        }
+        return in;
     }
 }

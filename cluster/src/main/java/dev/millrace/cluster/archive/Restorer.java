@@ -40,6 +40,11 @@ public final class Restorer {
         void run(List<Runnable> jobs);
     }
 
+    /** A backup that the archive keeps from just before a deletion, which is in words. */
+    public record Kept(long asOf, String deletion) {}
+
+    static final Crew ALONE = jobs -> jobs.forEach(Runnable::run);
+
     private final ArchiveStore store;
     private final Crew crew;
     private final ArchiveReader archive;
@@ -49,7 +54,7 @@ public final class Restorer {
 
     /** One that does everything on the caller's thread. */
     public Restorer(ArchiveStore store) {
-        this(store, jobs -> jobs.forEach(Runnable::run));
+        this(store, ALONE);
     }
 
     /** Sees that the archive is whole, and reads its definitions. It calls no node. */
@@ -70,6 +75,24 @@ public final class Restorer {
         if (!Head.of(state.view()).equals(manifest.end())) {
             throw ArchiveReader.damage(store, Manifest.NAME, "names another last tick than its commands make");
         }
+    }
+
+    /** The oldest first. */
+    public static List<Kept> keptIn(ArchiveStore store) {
+        return KeptState.in(store).stream()
+                .map(state -> new Kept(state.end().time(), state.deletion()))
+                .toList();
+    }
+
+    /** For the newest of those that {@link #keptIn} gives which ends by this time. */
+    public static Restorer asOf(long time, ArchiveStore store, Crew crew) {
+        long writer = finishedIn(store).writer();
+        KeptState found = KeptState.in(store).stream()
+                .filter(state -> state.end().time() <= time)
+                .reduce((older, newer) -> newer)
+                .orElseThrow(() -> ArchiveReader.refusal(
+                        store, "keeps no such earlier backup; 'millrace backup --check' lists those that it has"));
+        return new Restorer(store, crew, found.asManifest(writer), true);
     }
 
     private static Manifest finishedIn(ArchiveStore store) {

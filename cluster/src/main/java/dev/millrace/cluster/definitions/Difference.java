@@ -103,7 +103,8 @@ final class Difference {
                     && !queries.suitsSink(live.query(), live.givesAlerts())) {
                 throw rule.refusal(
                         ErrorCode.BAD_SQL,
-                        "sink " + rule.name().written() + " follows " + live.query().written() + ", but no "
+                        "sink " + rule.name().written() + " follows "
+                                + live.query().written() + ", but no "
                                 + (live.givesAlerts() ? "alarm" : "query that gives results")
                                 + " would have that name; keep one, or drop the sink and take it out of the rules");
             }

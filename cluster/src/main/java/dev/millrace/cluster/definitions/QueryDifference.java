@@ -1,6 +1,5 @@
 package dev.millrace.cluster.definitions;
 
-import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.cluster.sequencer.statements.Replacement;
 import dev.millrace.cluster.view.ApplyPlan;
 import dev.millrace.cluster.view.Caller;
@@ -16,6 +15,7 @@ import dev.millrace.records.Name;
 import dev.millrace.sql.Inquiry;
 import dev.millrace.sql.SqlCompiler;
 import dev.millrace.sql.Statement;
+import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.sql.syntax.Rule;
 import dev.millrace.sql.syntax.RuleSet;
 import java.util.ArrayList;
@@ -43,7 +43,7 @@ final class QueryDifference {
     private final Deployed deployed;
     private final Owners owners;
     private final StreamDifference streams;
-private final RuleSet.Afresh consent;
+    private final RuleSet.Afresh consent;
     private final Map<String, Rule> rules = new LinkedHashMap<>();
 
     /** The ALTER ... OWNER TO statements that change something, and their owners. */
@@ -69,13 +69,13 @@ private final RuleSet.Afresh consent;
     /** With the reason for each. */
     private final Map<String, String> afresh = new LinkedHashMap<>();
 
-/** Of the pending rules, once a sink has needed one. */
-private final Map<String, QueryPlan> newPlans = new HashMap<>();
+    /** Of the pending rules, once a sink has needed one. */
+    private final Map<String, QueryPlan> newPlans = new HashMap<>();
 
     QueryDifference(RuleSet all, Deployed deployed, StreamDifference streams, Caller caller) {
         this.deployed = deployed;
         this.streams = streams;
-consent = all.afresh();
+        consent = all.afresh();
         owners = deployed.inventory.owners();
         readers = new Readers(deployed.inventory);
         all.of(Rule.Kind.QUERY).forEach(rule -> rules.put(rule.name().key(), rule));
@@ -201,14 +201,16 @@ consent = all.afresh();
         String hint = narrow.stream()
                 .filter(afresh::containsKey)
                 .findFirst()
-                .map(key -> "; the * of " + key + " lacks a column that its stream gained earlier, and stays as it is if you move"
+                .map(key -> "; the * of " + key
+                        + " lacks a column that its stream gained earlier, and stays as it is if you move"
                         + " that column to an ALTER STREAM in the rules")
                 .orElse("");
         throw Objects.requireNonNull(rules.get(first))
                 .refusal(
                         ErrorCode.NAME_IN_USE,
                         names.get(0) + " would start afresh and forget its keys, since " + reasonForAfresh(first)
-                                + "; to accept that, name " + Name.someOf(names) + " in --afresh, or after APPLY ... AFRESH" + hint);
+                                + "; to accept that, name " + Name.someOf(names)
+                                + " in --afresh, or after APPLY ... AFRESH" + hint);
     }
 
     /** Whether it, or one of its subqueries, is an alarm, a pattern or a DISTINCT ON. */
@@ -234,7 +236,9 @@ consent = all.afresh();
         }
         return query != null
                 && !pruned.contains(key)
-                && (needsAlarm ? query.registration().isAlarm() : !query.registration().keepsLatestRows());
+                && (needsAlarm
+                        ? query.registration().isAlarm()
+                        : !query.registration().keepsLatestRows());
     }
 
     private Map<String, QueryPlan> newPlans() {
@@ -269,9 +273,17 @@ consent = all.afresh();
 
     private Set<List<String>> columnsOf(QueryInfo query) {
         Set<List<String>> columns = new HashSet<>(Set.of(query.columnNames()));
-        subqueriesOf(query).forEach(subquery -> columns.addAll(columnsOf(subquery))); return columns; }
+        subqueriesOf(query).forEach(subquery -> columns.addAll(columnsOf(subquery)));
+        return columns;
+    }
 
-private Stream<QueryInfo> subqueriesOf(QueryInfo query) { return Stream.ofNullable(deployed.inventory.derived().get(query.registration().streamId())) .flatMap(results -> results.plan().inputs().stream()) .filter(input -> input.query().isInternal()) .flatMap(input -> Stream.ofNullable(live.get(input.query().key()))); }
+    private Stream<QueryInfo> subqueriesOf(QueryInfo query) {
+        return Stream.ofNullable(
+                        deployed.inventory.derived().get(query.registration().streamId()))
+                .flatMap(results -> results.plan().inputs().stream())
+                .filter(input -> input.query().isInternal())
+                .flatMap(input -> Stream.ofNullable(live.get(input.query().key())));
+    }
 
     /** A query may reach a stream through its own subqueries. */
     private Set<String> keysOf(Predicate<RegisteredQuery> onStream) {

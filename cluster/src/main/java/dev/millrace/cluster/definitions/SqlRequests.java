@@ -1,6 +1,5 @@
 package dev.millrace.cluster.definitions;
 
-import dev.millrace.sql.plan.SinkTarget;
 import dev.millrace.cluster.log.history.TickHistory;
 import dev.millrace.cluster.runtime.Bugs;
 import dev.millrace.cluster.runtime.Clock;
@@ -32,6 +31,7 @@ import dev.millrace.sql.Inquiry;
 import dev.millrace.sql.SqlCompiler;
 import dev.millrace.sql.Statement;
 import dev.millrace.sql.plan.Notices;
+import dev.millrace.sql.plan.SinkTarget;
 import dev.millrace.sql.syntax.RuleSet;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -172,7 +172,7 @@ public final class SqlRequests {
                     .anyMatch(each -> each instanceof Statement.CreateSink || each instanceof Statement.OrderSink)) {
                 request.caller().require(Role.ADMIN);
                 statements.forEach(each -> checkHiddenPath(each, known));
-statements.forEach(each -> checkMinFiring(each, known));
+                statements.forEach(each -> checkMinFiring(each, known));
             }
         } catch (MillraceException error) {
             if (request.number() != null && known.wasRead() && request.caller().has(Role.DEFINE)) {
@@ -252,7 +252,8 @@ statements.forEach(each -> checkMinFiring(each, known));
                 && create.target().minFiringMs() != SinkTarget.DEFAULT_MIN_FIRING_MS
                 && known.level() < Edition.NINTH.level()) {
             throw new MillraceException(
-                    ErrorCode.BAD_SQL, "line " + create.line() + ": min_firing needs 'millrace upgrade finalize' first");
+                    ErrorCode.BAD_SQL,
+                    "line " + create.line() + ": min_firing needs 'millrace upgrade finalize' first");
         }
     }
 

@@ -1,7 +1,8 @@
 package dev.millrace.cluster.sinks;
 
-import java.util.Optional;
 import dev.millrace.cluster.view.SinkNotes;
+import java.util.Optional;
+
 /**
  * What, beside its time, decides how a sink writes an alert.
  *

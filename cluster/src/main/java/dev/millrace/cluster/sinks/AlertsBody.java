@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** An array of alerts for Alertmanager's {@code POST /api/v2/alerts}. */
 final class AlertsBody extends Body {
-    
 
     /** An alert whose end is still to come by Alertmanager's clock is firing, and keeps the later end that it had. */
     private static final long CLOCKS_APART_MS = 30_000;
@@ -34,7 +33,7 @@ final class AlertsBody extends Body {
     AlertsBody(long time, AlertTerms terms) {
         this.time = time;
         seal = terms.seal();
-leaseMs = terms.leaseMs();
+        leaseMs = terms.leaseMs();
     }
 
     @Override
@@ -57,7 +56,12 @@ leaseMs = terms.leaseMs();
 
     /** Fires a raise whose key has cleared since. */
     void addHeld(Bytes raise, @Nullable Bytes clear) {
-        add(raise, true, clear == null ? Map.of() : Map.of("cleared_at", dateOf(changeOf(clear).at())));
+        add(
+                raise,
+                true,
+                clear == null
+                        ? Map.of()
+                        : Map.of("cleared_at", dateOf(changeOf(clear).at())));
     }
 
     /** Keeps an alert firing whose alarm has stopped, so that nothing is known of its key. */

@@ -32,7 +32,6 @@ import org.jspecify.annotations.Nullable;
 final class Attempt implements Poster.Owner {
     /** With nothing to send, the position is saved so often, which keeps it within the retention. */
     private static final long SAVE_EVERY_MS = 10_000;
-    
 
     private final SinkHost.Context context;
     private final ClusterView view;
@@ -104,7 +103,9 @@ final class Attempt implements Poster.Owner {
                 last.isOver() ? Lives.forgottenAfter(sink.query(), last.life(), last.after(), view.catalog()) : null;
         if (earlier != null && earlier.windows() == 0) {
             cut();
-        } else if (earlier != null && terms.holdsRaises() && view.time() - earlier.time() > AlertTerms.OLDEST_DATES_MS) {
+        } else if (earlier != null
+                && terms.holdsRaises()
+                && view.time() - earlier.time() > AlertTerms.OLDEST_DATES_MS) {
             // Its alerts would lapse too soon, so it is cut again with new dates.
             move(null, this::close);
         } else if (position.isOver()) {
@@ -126,7 +127,8 @@ final class Attempt implements Poster.Owner {
                 && !now.paused()
                 && now.turn() == sink.turn()
                 && now.target().equals(sink.target())
-                && context.clusterId().get().isPresent() && context.termsOf(now).equals(terms)
+                && context.clusterId().get().isPresent()
+                && context.termsOf(now).equals(terms)
                 && (isMoving || now.progress().movedAt() == movedAt);
     }
 
@@ -179,7 +181,8 @@ final class Attempt implements Poster.Owner {
     /** False if it leaves the step to the changes. */
     private boolean stepInPaging(Paging alerts, boolean mustSave) {
         alerts.reviewShelves(position);
-        if (earlier == null && unchecked == null && cutter.restingPosition() != null) { alerts.reviewRefresh(position, notes);
+        if (earlier == null && unchecked == null && cutter.restingPosition() != null) {
+            alerts.reviewRefresh(position, notes);
         }
         MillraceException error = alerts.error();
         Refresh refresh = alerts.refresh();
@@ -291,7 +294,9 @@ final class Attempt implements Poster.Owner {
 
     private void onReceived(Parcel parcel) {
         notes = notes.received();
-if (terms.holdsRaises() && parcel.windows() > 0) { noteDoubt(); }
+        if (terms.holdsRaises() && parcel.windows() > 0) {
+            noteDoubt();
+        }
         reach(parcel.to());
         owesMove = true;
     }
@@ -329,7 +334,7 @@ if (terms.holdsRaises() && parcel.windows() > 0) { noteDoubt(); }
     }
 
     /** A refresh's dates stay the same for a while, so that a piece which another node makes again has the same key. */
-private long steadyDate() {
+    private long steadyDate() {
         return view.time() - (view.time() - movedAt) % AlertTerms.OLDEST_DATES_MS;
     }
 
@@ -458,9 +463,13 @@ private long steadyDate() {
     public void onUnanswered() {
         if (sink.givesAlerts()) {
             tenure.hasNewDoubt = true;
-            noteDoubt(); } }
+            noteDoubt();
+        }
+    }
 
-private void noteDoubt() { notes = notes.doubting(position, view.time(), terms.leaseMs()); }
+    private void noteDoubt() {
+        notes = notes.doubting(position, view.time(), terms.leaseMs());
+    }
 
     @Override
     public void onGivenUp(String cause) {

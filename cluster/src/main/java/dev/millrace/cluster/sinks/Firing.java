@@ -1,9 +1,9 @@
 package dev.millrace.cluster.sinks;
 
-import dev.millrace.records.Name;
-import dev.millrace.records.wire.ByteReader;
 import dev.millrace.cluster.delivery.AlarmRow;
 import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.records.Name;
+import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.Bytes;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -24,15 +24,18 @@ final class Firing {
     final class Alerts {
         final QueryInfo alarm;
         private final AlertNames names;
-private final KeySet keys = new KeySet();
+        private final KeySet keys = new KeySet();
         /** By the post that is under way. */
         private final Set<Bytes> resolving = new HashSet<>();
 
         private Alerts(QueryInfo alarm) {
             this.alarm = alarm;
-names = new AlertNames(alarm); }
+            names = new AlertNames(alarm);
+        }
 
-Map<String, String> labelsOf(Bytes key) { return names.readLabels(new ByteReader(key)); }
+        Map<String, String> labelsOf(Bytes key) {
+            return names.readLabels(new ByteReader(key));
+        }
 
         void onSending(Bytes key, boolean fires) {
             if (fires) {

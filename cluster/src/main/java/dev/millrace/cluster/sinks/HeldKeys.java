@@ -1,8 +1,9 @@
 package dev.millrace.cluster.sinks;
 
+import dev.millrace.records.wire.Bytes;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import dev.millrace.records.wire.Bytes;
+
 /**
  * The keys whose raises have yet to fire for their least time. If it cannot tell which those are, it holds every key. That only delays a
  * resolution, since an alert that is not sent again lapses. Only the sinks' queue uses it, but for {@link #heldBytes}.

@@ -22,7 +22,7 @@ final class Paging {
     private final SinkHost.Context context;
     private final Sink sink;
     private final AlertTerms terms;
-private final Tenure tenure;
+    private final Tenure tenure;
     private final Runnable onRead;
     private final ShelfWatch watch;
     private @Nullable QueryInfo alarm;
@@ -33,9 +33,9 @@ private final Tenure tenure;
     private final List<Bytes> raises = new ArrayList<>();
 
     /** As the last refresh found them, with the raises that have been cut since. */
-private HeldKeys held;
+    private HeldKeys held;
 
-private @Nullable Refresh refresh;
+    private @Nullable Refresh refresh;
     private long readAgainAt;
     private long listAgainAt;
     private long listingBytes;
@@ -89,14 +89,13 @@ private @Nullable Refresh refresh;
             context.loop()
                     .whenDone(
                             context.receivers()
-                                    .listAlerts(
-                                            sink.target(), terms.seal().filter(), found::read),
+                                    .listAlerts(sink.target(), terms.seal().filter(), found::read),
                             (listed, never) ->
                                     context.loop().execute(() -> context.queue().run(found::endList, onListed)));
         }
         refresh = null;
-held = done.held();
-tenure.refreshedUrl = sink.target().address();
+        held = done.held();
+        tenure.refreshedUrl = sink.target().address();
     }
 
     void onReceived() {
@@ -165,7 +164,7 @@ tenure.refreshedUrl = sink.target().address();
         long now = context.view().time();
         Shelves known = shelves();
         Refresh underWay = refresh;
-HeldKeys holding = held;
+        HeldKeys holding = held;
         boolean mayBeFiring = lastOrderAt() > position.refreshedAt();
         boolean withholds = withholdsRaises(position);
         return (query, row) -> {
@@ -181,12 +180,17 @@ HeldKeys holding = held;
             }
             if (!leavesOut) {
                 alerts.onSending(row.key(), row.raises());
-                if (row.raises()) { raises.add(row.key()); }
- if (row.raises() && terms.holdsRaises()) {
-     holding.add(row.key());
-     if (underWay != null) { underWay.held().add(row.key()); }
- }
- } return leavesOut;
+                if (row.raises()) {
+                    raises.add(row.key());
+                }
+                if (row.raises() && terms.holdsRaises()) {
+                    holding.add(row.key());
+                    if (underWay != null) {
+                        underWay.held().add(row.key());
+                    }
+                }
+            }
+            return leavesOut;
         };
     }
 
@@ -214,13 +218,16 @@ HeldKeys holding = held;
 
     private void beginRefresh(QueryInfo of, SinkPosition position, SinkNotes notes, long now) {
         RecentChanges recent = new RecentChanges(context, of, terms, position);
-recent.start(notes);
+        recent.start(notes);
         boolean isNewSink =
                 now - sink.createdAt() < Refresh.EVERY_MS && lastOrderAt() == 0 && position.refreshedAt() == 0;
         Refresh begun = new Refresh(
                 Objects.requireNonNullElse(
                         notes.refresh(), new SinkNotes.RefreshPlace(watch.knownThrough(lastOrderAt(), now), 0)),
-                terms, tenure.firing, recent, notes.oldestDoubt(now).isPresent() || lastOrderAt() > position.refreshedAt(),
+                terms,
+                tenure.firing,
+                recent,
+                notes.oldestDoubt(now).isPresent() || lastOrderAt() > position.refreshedAt(),
                 isNewSink ? sink.createdAt() : Long.MAX_VALUE);
         if (strays != null) {
             begun.resolve(strays);

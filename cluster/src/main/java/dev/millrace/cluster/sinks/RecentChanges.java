@@ -1,15 +1,15 @@
 package dev.millrace.cluster.sinks;
 
-import java.util.Optional;
-import dev.millrace.cluster.view.SinkNotes;
-import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.cluster.delivery.AlarmRow;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.delivery.Rows;
 import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.cluster.view.SinkNotes;
 import dev.millrace.cluster.view.SinkPosition;
+import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Reads back from an alarm's stored results what a sink has posted lately. So any node can keep the recent raises firing, and can resolve
@@ -50,9 +50,10 @@ final class RecentChanges {
             // An earlier alarm of the name has raises that are held, and its keys may be of another kind.
             context.queue().post(held::holdAll);
         }
-        notes.oldestDoubt(now).ifPresentOrElse(
-                doubt -> context.delivery().passDeleted(alarm.name(), cursorOf(doubt), this::open),
-                () -> isOver = true);
+        notes.oldestDoubt(now)
+                .ifPresentOrElse(
+                        doubt -> context.delivery().passDeleted(alarm.name(), cursorOf(doubt), this::open),
+                        () -> isOver = true);
     }
 
     /** The held raises and the clears, in order, as far as there was room. */
@@ -90,7 +91,9 @@ final class RecentChanges {
         feed.open(
                 context,
                 alarm.name(),
-                SinkPosition.atStartOf(alarm).past(keptAfter).pastNotices(context.view().time()));
+                SinkPosition.atStartOf(alarm)
+                        .past(keptAfter)
+                        .pastNotices(context.view().time()));
     }
 
     private void onMissing() {

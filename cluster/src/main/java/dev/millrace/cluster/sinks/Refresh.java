@@ -1,9 +1,5 @@
 package dev.millrace.cluster.sinks;
 
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.function.Predicate;
-import java.util.Map;
 import dev.millrace.cluster.delivery.AlarmRow;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.delivery.Rows;
@@ -11,8 +7,12 @@ import dev.millrace.cluster.view.SinkNotes.RefreshPlace;
 import dev.millrace.cluster.view.SinkPosition;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.Bytes;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +33,7 @@ final class Refresh {
     private static final long PATIENCE_MS = 60_000;
 
     private static final long PATIENCE_FOR_RECENT_MS = 10_000;
-private static final int BYTES_PER_SEAL = 16;
+    private static final int BYTES_PER_SEAL = 16;
 
     /** Once it has been received, the refresh is at that place. */
     record Piece(Bytes body, RefreshPlace to) {}
@@ -51,13 +51,13 @@ private static final int BYTES_PER_SEAL = 16;
     private @Nullable AlertNames names;
     private @Nullable Roll roll;
     private @Nullable Strays strays;
-/** The seals of the alerts that are due or have changed, once there is something to resolve. Other keys can have the same labels. */
-private @Nullable LongSet spared;
+    /** The seals of the alerts that are due or have changed, once there is something to resolve. Other keys can have the same labels. */
+    private @Nullable LongSet spared;
 
     /** The seals of the held keys once all has been given, unless every key is held. */
-private long @Nullable [] heldAtEnd;
+    private long @Nullable [] heldAtEnd;
 
-private long readAt = Long.MAX_VALUE;
+    private long readAt = Long.MAX_VALUE;
 
     /**
      * Goes on from a place that any node may have reached.
@@ -67,7 +67,9 @@ private long readAt = Long.MAX_VALUE;
      */
     Refresh(
             RefreshPlace from,
-            AlertTerms terms, Firing firing, RecentChanges recent,
+            AlertTerms terms,
+            Firing firing,
+            RecentChanges recent,
             boolean resolvesShelved,
             long justSentFrom) {
         this.from = from;
@@ -82,12 +84,16 @@ private long readAt = Long.MAX_VALUE;
         return from;
     }
 
-    HeldKeys held() { return recent.held; }
+    HeldKeys held() {
+        return recent.held;
+    }
 
-/** Call it on the sinks' queue. */
-void noteChange(Bytes key) {
+    /** Call it on the sinks' queue. */
+    void noteChange(Bytes key) {
         changed.add(key);
-        if (spared != null) { spared.add(sealOf(key)); }
+        if (spared != null) {
+            spared.add(sealOf(key));
+        }
     }
 
     /** Call it before the raised keys are asked for. Any that another sink had just fired is then among those, and is spared. */
@@ -99,10 +105,13 @@ void noteChange(Bytes key) {
     @Nullable
     Strays newStrays(Shelves shelves, long now, PostRoom memory) {
         ResultLine.Raised read = raised;
-long[] held = heldAtEnd;
+        long[] held = heldAtEnd;
         return read == null || held == null
                 ? null
-                : new Strays(terms.seal(), () -> LongStream.concat(sealsOf(keysOf(read), shelves, now), LongStream.of(held)), memory.fit(Integer.MAX_VALUE));
+                : new Strays(
+                        terms.seal(),
+                        () -> LongStream.concat(sealsOf(keysOf(read), shelves, now), LongStream.of(held)),
+                        memory.fit(Integer.MAX_VALUE));
     }
 
     /** An alarm that has stopped, or is not yet the sink's, has nothing to send. */
@@ -138,7 +147,7 @@ long[] held = heldAtEnd;
                 + changed.heldBytes()
                 + (strays == null ? 0 : strays.heldBytes())
                 + (roll == null ? 0 : roll.heldBytes() + recent.heldBytes())
- + (spared == null ? 0 : (long) BYTES_PER_SEAL * spared.size());
+                + (spared == null ? 0 : (long) BYTES_PER_SEAL * spared.size());
     }
 
     /** Call it on the sinks' queue. Empty once all has been given. */
@@ -153,8 +162,8 @@ long[] held = heldAtEnd;
         long mostBytes = Math.max(PIECE_BYTES, now - from.begunAt() < EVERY_MS ? 0 : memory.fit(OVERDUE_PIECE_BYTES));
         AlertsBody body = new AlertsBody(time, terms);
         body.beginRows(read.query(), read.keys().gap());
-        Predicate<Map<String, String>> mayResolve = labels ->
-                !recent.held.holdsAll() && !spared(read, shelves, now).contains(terms.seal().on(labels));
+        Predicate<Map<String, String>> mayResolve = labels -> !recent.held.holdsAll()
+                && !spared(read, shelves, now).contains(terms.seal().on(labels));
         // These go first, since they end with the attempt.
         while (strays != null && !strays.isEmpty() && body.length() < mostBytes) {
             Optional.of(strays.next()).filter(mayResolve).ifPresent(body::addResolved);
@@ -163,15 +172,20 @@ long[] held = heldAtEnd;
             keys.next().forEach(entry -> add(entry, shelves.until(entry.key()), mayResolve, alerts, body));
         }
         if (!recent.held.holdsAll()) {
-            firing.foreignTo(read.query()).ifPresent(left -> left.keys()
-                    .takeWhile(key -> body.length() < mostBytes)
-                    .forEach(key -> {
-                        Optional.of(left.labelsOf(key)).filter(mayResolve).ifPresent(body::addResolved);
-                        left.onSending(key, false);
-                    }));
+            firing.foreignTo(read.query())
+                    .ifPresent(left -> left.keys()
+                            .takeWhile(key -> body.length() < mostBytes)
+                            .forEach(key -> {
+                                Optional.of(left.labelsOf(key))
+                                        .filter(mayResolve)
+                                        .ifPresent(body::addResolved);
+                                left.onSending(key, false);
+                            }));
         }
         if (body.isEmpty()) {
-            heldAtEnd = recent.held.holdsAll() ? null : sealsOf(recent.held.stream(), shelves, now).toArray();
+            heldAtEnd = recent.held.holdsAll()
+                    ? null
+                    : sealsOf(recent.held.stream(), shelves, now).toArray();
             return Optional.empty();
         }
         return Optional.of(new Piece(body.finish(), new RefreshPlace(from.begunAt(), keys.nextHash())));

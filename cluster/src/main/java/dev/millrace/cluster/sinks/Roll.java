@@ -27,7 +27,11 @@ final class Roll {
      * @param heldRaise its last raise, if that is held
      * @param clear a recent one, which no raise has followed
      */
-    record Entry(Bytes key, @Nullable Bytes raised, @Nullable Bytes heldRaise, @Nullable Bytes clear) {
+    record Entry(
+            Bytes key,
+            @Nullable Bytes raised,
+            @Nullable Bytes heldRaise,
+            @Nullable Bytes clear) {
         private Entry then(Entry later) {
             return later.heldRaise != null
                     ? new Entry(key, raised, later.heldRaise, null)
@@ -37,7 +41,7 @@ final class Roll {
 
     private final Bytes rows;
     private final Bytes recent;
-private final Bytes otherKeys;
+    private final Bytes otherKeys;
     private final int width;
     private final int keyCount;
     /** A hash, and then an offset that runs through the raised rows, the recent ones and the other keys. */
@@ -47,13 +51,13 @@ private final Bytes otherKeys;
 
     /** The other keys may repeat, and may be raised. */
     Roll(ResultLine.Raised raised, Bytes recent, Stream<Bytes> others, long fromHash) {
-this.recent = recent;
+        this.recent = recent;
         rows = raised.keys().rows();
         width = raised.query().columnNames().size();
         keyCount = AlarmRow.keyCountOf(raised.query());
         LongArrayList all = new LongArrayList();
         addPlaces(rows, 0, all);
-addPlaces(recent, rows.length(), all);
+        addPlaces(recent, rows.length(), all);
         ByteWriter out = new ByteWriter(0);
         others.forEach(key -> {
             all.add(placeOf(key, rows.length() + recent.length() + out.size()));
@@ -98,7 +102,8 @@ addPlaces(recent, rows.length(), all);
     private Entry at(int offset) {
         int from = offset - rows.length() - recent.length();
         if (from >= 0) {
-            return new Entry(new ByteReader(otherKeys.slice(from, otherKeys.length() - from)).getBytes(), null, null, null);
+            return new Entry(
+                    new ByteReader(otherKeys.slice(from, otherKeys.length() - from)).getBytes(), null, null, null);
         }
         boolean isRaised = offset < rows.length();
         Bytes row = isRaised ? rowAt(rows, offset) : rowAt(recent, offset - rows.length());

@@ -93,8 +93,6 @@ final class Strays {
         return labelsBySeal.isEmpty();
     }
 
-    
-
     synchronized void add(Map<String, String> ofAlert) {
         ByteWriter packed = new ByteWriter(0);
         ofAlert.forEach((name, value) -> packed.putText(name).putText(value));

@@ -1,13 +1,14 @@
 package dev.millrace.cluster.sinks;
 
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
-import java.util.Optional;
-import dev.millrace.records.wire.Bytes;
-import dev.millrace.cluster.view.Submission;
 import dev.millrace.cluster.view.Catalog;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.Sink;
+import dev.millrace.cluster.view.Submission;
+import dev.millrace.records.wire.Bytes;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
 /**
  * One round of what a sink to Alertmanager sends while its alarm is stopped. Nothing says any more which keys are raised, and silence
  * would end in an all-clear. So it repeats the notice of the stop, and whatever fires: what this node has fired, and what Alertmanager lists.
@@ -42,7 +43,10 @@ final class Vigil implements Poster.Owner {
 
     /** Of the alarm whose end the sink has come to, until that is dropped or started again. */
     private static Optional<Change.QueryStopped> stopOf(Sink sink, Catalog catalog) {
-        if (!sink.givesAlerts() || sink.paused() || sink.target().lacksSecret() || !sink.position().isOver()) {
+        if (!sink.givesAlerts()
+                || sink.paused()
+                || sink.target().lacksSecret()
+                || !sink.position().isOver()) {
             return Optional.empty();
         }
         return catalog.lives(sink.query()).stream()
@@ -55,7 +59,8 @@ final class Vigil implements Poster.Owner {
         tenure.nextVigilAt = Long.MAX_VALUE;
         context.loop()
                 .whenDone(
-                        context.receivers().listAlerts(sink.target(), terms.seal().filter(), firing::read),
+                        context.receivers()
+                                .listAlerts(sink.target(), terms.seal().filter(), firing::read),
                         (listed, never) -> context.loop()
                                 .execute(() -> context.queue().run(this::gather, () -> ifStillOn(() -> send(true)))));
     }
@@ -63,7 +68,10 @@ final class Vigil implements Poster.Owner {
     private void gather() {
         firing.endList();
         tenure.firing.settle(false);
-        tenure.firing.labelsUnder(sink.query()).takeWhile(any -> !firing.isFull()).forEach(firing::add);
+        tenure.firing
+                .labelsUnder(sink.query())
+                .takeWhile(any -> !firing.isFull())
+                .forEach(firing::add);
     }
 
     private void send(boolean isFirst) {

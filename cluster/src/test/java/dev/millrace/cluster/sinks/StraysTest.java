@@ -32,7 +32,7 @@ class StraysTest {
             strays.read(new byte[] {next});
         }
         assertThat(strays.next()).isEqualTo(labels("\u00e9"));
-assertThat(strays.next()).isEqualTo(labels("second"));
+        assertThat(strays.next()).isEqualTo(labels("second"));
         assertThat(strays.isEmpty()).isTrue();
         assertThat(strays.isFull()).isFalse();
     }

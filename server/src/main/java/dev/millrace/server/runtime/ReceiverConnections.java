@@ -1,12 +1,12 @@
 package dev.millrace.server.runtime;
 
-import java.util.List;
-import java.net.InetAddress;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.Socket;
 import java.security.NoSuchAlgorithmException;
+import java.util.List;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLParameters;
@@ -40,9 +40,9 @@ final class ReceiverConnections implements HttpClientConnectionOperator {
     }
 
     /** For all but a host's last address together. It is half of a post's time. */
-private static final int EARLIER_ADDRESSES_MS = 5_000;
+    private static final int EARLIER_ADDRESSES_MS = 5_000;
 
-private ReceiverConnections() {}
+    private ReceiverConnections() {}
 
     /** No sink waits for another's connection. Each has at most two in use. */
     static HttpClientConnectionManager newPool() {
@@ -76,14 +76,17 @@ private ReceiverConnections() {}
     }
 
     /** Tries them in order. Each socket is bound first, so that a cancel ends any wait. */
-    static void connectToAny(ManagedHttpClientConnection connection, List<InetAddress> addresses, int port) throws IOException {
+    static void connectToAny(ManagedHttpClientConnection connection, List<InetAddress> addresses, int port)
+            throws IOException {
         for (int tried = 1; ; tried++) {
             boolean isLast = tried == addresses.size();
             Socket socket = new UnresettingSocket();
             connection.bind(socket);
             try {
                 socket.setTcpNoDelay(true);
-                socket.connect(new InetSocketAddress(addresses.get(tried - 1), port), isLast ? 0 : EARLIER_ADDRESSES_MS / addresses.size());
+                socket.connect(
+                        new InetSocketAddress(addresses.get(tried - 1), port),
+                        isLast ? 0 : EARLIER_ADDRESSES_MS / addresses.size());
                 return;
             } catch (IOException unreached) {
                 socket.close();

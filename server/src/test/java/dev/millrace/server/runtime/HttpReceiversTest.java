@@ -1,6 +1,5 @@
 package dev.millrace.server.runtime;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +10,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -23,10 +23,12 @@ class HttpReceiversTest {
 
     @Test
     void aHostsNextAddressIsTriedIfOneRefuses() throws Exception {
-        try (ServerSocket receiver = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"));
+        try (ServerSocket receiver = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
                 ReceiverConnection connection = new ReceiverConnection()) {
             ReceiverConnections.connectToAny(
-                    connection, List.of(InetAddress.getByName("127.0.0.2"), receiver.getInetAddress()), receiver.getLocalPort());
+                    connection,
+                    List.of(InetAddress.getByAddress(new byte[] {127, 0, 0, 2}), receiver.getInetAddress()),
+                    receiver.getLocalPort());
             assertThat(connection.getRemoteAddress()).isEqualTo(receiver.getLocalSocketAddress());
         }
     }

@@ -147,7 +147,8 @@ final class Posted implements Promise {
                 changes.keySet().containsAll(got.keySet()),
                 () -> sink.name() + " paged for " + got.keySet() + ", not " + changes.keySet());
         Predicate<Change> mayBeWithheld = mayBeWithheld(elements, after, history);
-boolean holdsRaises = sink.posts().stream().anyMatch(post -> post.target().minFiringMs() > 0);
+        boolean holdsRaises =
+                sink.posts().stream().anyMatch(post -> post.target().minFiringMs() > 0);
         changes.forEach((key, ofKey) -> {
             List<Alert> posted = withoutRepeats(got.getOrDefault(key, List.of()).stream());
             List<Alert> sent = withoutRepeats(posted.stream().filter(alert -> !alert.equals(NOT_RAISED)));
@@ -167,7 +168,9 @@ boolean holdsRaises = sink.posts().stream().anyMatch(post -> post.target().minFi
                     require(all.containsAll(sent), () -> where + ", of " + ofKey);
                     return;
                 }
-boolean mayHaveHoles = ofKey.stream().anyMatch(mayBeWithheld); require(hasInOrder(sent, due, mayHaveHoles), () -> where + ", not " + due); require(hasInOrder(all, sent, mayHaveHoles), () -> where + ", of " + ofKey);
+                boolean mayHaveHoles = ofKey.stream().anyMatch(mayBeWithheld);
+                require(hasInOrder(sent, due, mayHaveHoles), () -> where + ", not " + due);
+                require(hasInOrder(all, sent, mayHaveHoles), () -> where + ", of " + ofKey);
             } else {
                 Alert first = shelved.get(0).alert();
                 require(
@@ -188,7 +191,10 @@ boolean mayHaveHoles = ofKey.stream().anyMatch(mayBeWithheld); require(hasInOrde
     private void checkHeld(List<Alert> posted, List<Alert> raises, String where) {
         require(hasInOrder(posted, raises, true), () -> where + ", not " + raises);
         require(
-                raises.isEmpty() || posted.stream().dropWhile(alert -> !alert.equals(raises.get(0))).allMatch(Alert::fires),
+                raises.isEmpty()
+                        || posted.stream()
+                                .dropWhile(alert -> !alert.equals(raises.get(0)))
+                                .allMatch(Alert::fires),
                 () -> where + ", though it holds " + raises);
     }
 

@@ -105,7 +105,13 @@ final class SinkKeeper {
                         sink.name(),
                         sink.query(),
                         urlOf(sink.name()),
-                        sink.givesAlerts() ? "alertmanager" : "json", fleet.world().nowMs(), !sink.givesAlerts() ? "" : sink.name().hashCode() % 2 == 0 ? ", min_firing = '1 hour'" : ", min_firing = '0 seconds'");
+                        sink.givesAlerts() ? "alertmanager" : "json",
+                        fleet.world().nowMs(),
+                        !sink.givesAlerts()
+                                ? ""
+                                : sink.name().hashCode() % 2 == 0
+                                        ? ", min_firing = '1 hour'"
+                                        : ", min_firing = '0 seconds'");
     }
 
     private static String urlOf(String name) {

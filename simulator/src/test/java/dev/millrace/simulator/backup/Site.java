@@ -149,19 +149,26 @@ public final class Site {
     }
 
     Site restore(ArchiveStore store) {
-        restore(store, () -> {});
+        return restore(new Restorer(store));
+    }
+
+    Site restore(Restorer restorer) {
+        restore(restorer, () -> {});
         awaitReady();
         return this;
     }
 
     public void restore(ArchiveStore store, Runnable beforeEachCall) {
-        new Restorer(store)
-                .restore(
-                        line(NodeApi::restore, beforeEachCall),
-                        addresses(),
-                        locker,
-                        world.random().nextLong(),
-                        PATIENCE_MS);
+        restore(new Restorer(store), beforeEachCall);
+    }
+
+    private void restore(Restorer restorer, Runnable beforeEachCall) {
+        restorer.restore(
+                line(NodeApi::restore, beforeEachCall),
+                addresses(),
+                locker,
+                world.random().nextLong(),
+                PATIENCE_MS);
     }
 
     ClusterStatus status() {

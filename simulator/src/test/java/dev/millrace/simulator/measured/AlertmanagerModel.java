@@ -53,7 +53,9 @@ final class AlertmanagerModel {
     }
 
     /** As when it restarts. */
-    void forget() { byLabels.clear(); }
+    void forget() {
+        byLabels.clear();
+    }
 
     /** The answer to a GET. No label may need an escape. */
     String listing(long now) {

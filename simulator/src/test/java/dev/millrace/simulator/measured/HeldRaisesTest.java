@@ -1,21 +1,23 @@
 package dev.millrace.simulator.measured;
 
-import dev.millrace.simulator.fleet.Shape;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
-import java.util.Set;
-import java.util.Map;
-import java.util.List;
-import dev.millrace.simulator.fleet.Webhooks.Answer;
+
+import dev.millrace.simulator.fleet.Shape;
 import dev.millrace.simulator.fleet.Webhooks;
+import dev.millrace.simulator.fleet.Webhooks.Answer;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** Alertmanager's default route looks at a group every 5 minutes, and pages only for what fires then. So each raise must fire for longer. */
 class HeldRaisesTest {
     private static final String URL = "http://127.0.0.1/api/v2/alerts";
     private static final String ALARM = "CREATE OR REPLACE ALARM off ON s PER m RAISE WHEN v = 0;";
-    private static final String PAGE =
-            "CREATE OR REPLACE SINK page FROM off WITH (connector = 'http', url = '" + URL + "', format = 'alertmanager');";
+    private static final String PAGE = "CREATE OR REPLACE SINK page FROM off WITH (connector = 'http', url = '" + URL
+            + "', format = 'alertmanager');";
     private static final int SECONDS_TO_PAGE = 310;
 
     private Desk desk = deskOf(1);
@@ -23,7 +25,8 @@ class HeldRaisesTest {
     private int postsSeen;
 
     @ParameterizedTest
-    @ValueSource(strings = {"", "restart", "DROP SINK page", "DROP ALARM off", "DROP ALARM off;" + ALARM, "PURGE ALARM off"})
+    @ValueSource(
+            strings = {"", "restart", "DROP SINK page", "DROP ALARM off", "DROP ALARM off;" + ALARM, "PURGE ALARM off"})
     void aShortRaiseFiresUntilItHasPagedAndThenEnds(String meanwhile) {
         listAlerts();
         run(1);
@@ -65,13 +68,16 @@ class HeldRaisesTest {
 
     @Test
     void anotherNodeFiresAHeldRaiseAgainAfterAlertmanagerRestarts() {
-desk = deskOf(3);
+        desk = deskOf(3);
         send(1, 0);
         send(1, 230);
         run(2);
         manager.forget();
- String first = posts().get(0).node();
- desk.fleet.hosts().stream().filter(host -> host.address().equals(first)).forEach(host -> { host.hold(); host.machine().kill(); });
+        String first = posts().get(0).node();
+        desk.fleet.hosts().stream().filter(host -> host.address().equals(first)).forEach(host -> {
+            host.hold();
+            host.machine().kill();
+        });
         run(45);
         assertThat(firing("m")).containsExactly("1");
         assertThat(lastAlert().get("annotations")).asString().contains("cleared_at");
@@ -153,10 +159,14 @@ desk = deskOf(3);
     }
 
     private void listAlerts() {
-        desk.fleet.webhooks().listAlertsWith(() -> {
-            passPostsOn();
-            return manager.listing(desk.now());
-        }, 500);
+        desk.fleet
+                .webhooks()
+                .listAlertsWith(
+                        () -> {
+                            passPostsOn();
+                            return manager.listing(desk.now());
+                        },
+                        500);
     }
 
     private void run(int seconds) {

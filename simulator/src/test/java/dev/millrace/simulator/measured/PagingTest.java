@@ -27,8 +27,8 @@ class PagingTest {
     private static final String ON_RECORDS = "CREATE OR REPLACE ALARM off ON s PER m RAISE WHEN v = 0;";
     private static final String ON_WINDOWS =
             "CREATE ALARM off ON TUMBLE(s, accepted_at, INTERVAL '1' SECOND) PER m RAISE WHEN MIN(v) = 0;";
-    private static final String PAGE =
-            "CREATE SINK page FROM off WITH (connector = 'http', url = '" + URL + "', format = 'alertmanager', min_firing = '0 seconds');";
+    private static final String PAGE = "CREATE SINK page FROM off WITH (connector = 'http', url = '" + URL
+            + "', format = 'alertmanager', min_firing = '0 seconds');";
     private static final long TWO_REFRESHES_MS = 62_000;
     private static final int KEYS = 3000;
 

@@ -298,8 +298,12 @@ class SinksTest {
         desk.fleet.hosts().stream()
                 .filter(host -> host.address().equals(posts(desk).get(0).node()))
                 .forEach(host -> host.machine().pause());
-        desk.world.runFor(8_000); assertThat(posts(desk)).hasSize(2);
-assertThat(posts(desk).stream().map(post -> List.of(post.key(), post.body())).distinct()).hasSize(1);
+        desk.world.runFor(8_000);
+        assertThat(posts(desk)).hasSize(2);
+        assertThat(posts(desk).stream()
+                        .map(post -> List.of(post.key(), post.body()))
+                        .distinct())
+                .hasSize(1);
     }
 
     @ParameterizedTest
@@ -502,7 +506,8 @@ assertThat(posts(desk).stream().map(post -> List.of(post.key(), post.body())).di
     }
 
     private static String sink(String name, String query, String url, String format) {
-        return "CREATE SINK %s FROM %s WITH (connector = 'http', url = '%s', format = '%s'%s);" .formatted(name, query, url, format, format.equals("json") ? "" : ", min_firing = '0 seconds'");
+        return "CREATE SINK %s FROM %s WITH (connector = 'http', url = '%s', format = '%s'%s);"
+                .formatted(name, query, url, format, format.equals("json") ? "" : ", min_firing = '0 seconds'");
     }
 
     private static void send(Desk desk, int meter, int volts) {

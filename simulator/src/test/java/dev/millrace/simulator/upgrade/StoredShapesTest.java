@@ -33,6 +33,7 @@ final class StoredShapesTest {
     /** What is encoded into a file or an archive, or into a checksum or a name that is stored. */
     private static final String ROOTS = """
             cluster.access.KnownTokens$Saved
+            cluster.archive.KeptState$Stored
             cluster.archive.Manifest$Stored
             cluster.archive.Manifest$Index
             cluster.consensus.RaftFiles$Writes

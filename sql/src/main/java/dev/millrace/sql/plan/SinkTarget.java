@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Where a sink posts, and in which format. Its secrets are the {@code authorization} and the URL's path and query string.
  *
-  * @param url the {@link #address}, and then a space and the {@link #minFiringMs} if that is not the default. The record is stored
+ * @param url the {@link #address}, and then a space and the {@link #minFiringMs} if that is not the default. The record is stored
  *     inside others, so it can gain no component
  * @param authorization the value of that header
  */
@@ -73,7 +73,11 @@ public record SinkTarget(
 
     /** With the stored one's secrets in place of those that are hidden, unless it is another server. */
     public SinkTarget withSecretsOf(SinkTarget stored) {
-        return at(List.of(stored.withoutSecrets().address(), stored.withOnlyPath().address()).contains(address()) ? stored.address() : address(),
+        return at(
+                List.of(stored.withoutSecrets().address(), stored.withOnlyPath().address())
+                                .contains(address())
+                        ? stored.address()
+                        : address(),
                 HIDDEN.equals(authorization) && stored.authorization != null && origin().equals(stored.origin())
                         ? stored.authorization
                         : authorization);
@@ -100,8 +104,11 @@ public record SinkTarget(
     /** Its options as a statement gives them, with the secrets hidden. */
     @Override
     public String toString() {
-        return "connector = 'http', url = '" + withoutSecrets().address().replace("'", "''") + "', format = '" + format.word()
+        return "connector = 'http', url = '" + withoutSecrets().address().replace("'", "''") + "', format = '"
+                + format.word()
                 + "'" + (authorization == null ? "" : ", authorization = '" + HIDDEN + "'")
- + (minFiringMs() == DEFAULT_MIN_FIRING_MS ? "" : ", min_firing = '" + minFiringMs() / 1000 + " seconds'");
+                + (minFiringMs() == DEFAULT_MIN_FIRING_MS
+                        ? ""
+                        : ", min_firing = '" + minFiringMs() / 1000 + " seconds'");
     }
 }

@@ -101,7 +101,11 @@ final class Settings {
     }
 
     private long lengthMs(String key, long defaultMs, long mostMs) {
-        SettingContext setting = byKey.get(key); if (setting == null) { return defaultMs; } long millis = anyLengthMs(key, defaultMs);
+        SettingContext setting = byKey.get(key);
+        if (setting == null) {
+            return defaultMs;
+        }
+        long millis = anyLengthMs(key, defaultMs);
         if (millis <= 0) {
             throw SqlErrors.bad(setting.start, key + " must be above zero");
         }

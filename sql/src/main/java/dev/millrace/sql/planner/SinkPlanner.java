@@ -41,7 +41,8 @@ final class SinkPlanner {
                 create.start.getLine(),
                 Tokens.name(create.query),
                 targetOf(
-                        new Settings(List.of(create.settings()), List.of(CONNECTOR, URL, FORMAT, AUTHORIZATION, MIN_FIRING)),
+                        new Settings(
+                                List.of(create.settings()), List.of(CONNECTOR, URL, FORMAT, AUTHORIZATION, MIN_FIRING)),
                         create.settings().start),
                 create.REPLACE() != null,
                 create.ifAbsent() != null);

@@ -8,7 +8,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.antlr.v4.runtime.Token;
@@ -23,7 +22,8 @@ public record RuleSet(boolean prunes, boolean isDryRun, Afresh afresh, List<Rule
         }
     }
 
-    private static final String USAGE = "write APPLY [PRUNE] [DRY RUN] [AFRESH name, ... | AFRESH *], a semicolon, and then the definitions";
+    private static final String USAGE =
+            "write APPLY [PRUNE] [DRY RUN] [AFRESH name, ... | AFRESH *], a semicolon, and then the definitions";
 
     private static final Map<List<Integer>, Rule.Kind> KINDS = Map.ofEntries(
             Map.entry(List.of(SqlLexer.CREATE, SqlLexer.STREAM), Rule.Kind.STREAM),
@@ -53,11 +53,16 @@ public record RuleSet(boolean prunes, boolean isDryRun, Afresh afresh, List<Rule
     public static RuleSet read(String request) {
         StatementReader reader = new StatementReader(request);
         List<Token> apply = reader.skim();
-        List<String> words = apply.stream().skip(1).map(Tokens::keyword).takeWhile(word -> !word.equals("AFRESH")).toList();
-String options = String.join(" ", words);
+        List<String> words = apply.stream()
+                .skip(1)
+                .map(Tokens::keyword)
+                .takeWhile(word -> !word.equals("AFRESH"))
+                .toList();
+        String options = String.join(" ", words);
         if (!OPTIONS.contains(options)) {
-            throw SqlErrors.bad(apply.get(1), USAGE); }
-Afresh afresh = afreshOf(apply.subList(1 + words.size(), apply.size()));
+            throw SqlErrors.bad(apply.get(1), USAGE);
+        }
+        Afresh afresh = afreshOf(apply.subList(1 + words.size(), apply.size()));
         List<Rule> rules = new ArrayList<>();
         Map<Rule.Kind, Set<String>> taken = new EnumMap<>(Rule.Kind.class);
         for (List<Token> tokens = reader.skim(); !tokens.isEmpty(); tokens = reader.skim()) {
@@ -72,7 +77,8 @@ Afresh afresh = afreshOf(apply.subList(1 + words.size(), apply.size()));
             }
             rules.add(rule);
         }
-        return new RuleSet(options.contains("PRUNE"), options.contains("DRY RUN"), afresh, rules); }
+        return new RuleSet(options.contains("PRUNE"), options.contains("DRY RUN"), afresh, rules);
+    }
 
     /** The clause is empty, or begins with its word. */
     private static Afresh afreshOf(List<Token> clause) {

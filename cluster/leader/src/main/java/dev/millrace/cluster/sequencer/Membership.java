@@ -5,6 +5,7 @@ import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Outcome;
+import dev.millrace.cluster.view.Racks;
 import dev.millrace.cluster.view.Redundancy;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.engine.time.Edition;
@@ -45,12 +46,25 @@ final class Membership {
         change(new Member(
                 id,
                 admit.address(),
-                admit.rack(),
+                Racks.of(admit.address(), admit.rack(), view),
                 admit.startId(),
                 origins.admit(previous),
                 standing,
                 true,
                 admit.reservist()));
+    }
+
+    /** The log's first tick admits them before it begins its editions. */
+    void groupFounders() {
+        if (view.tickIndex() > 1) {
+            return;
+        }
+        for (Member founder : List.copyOf(view.members())) {
+            String rack = Racks.of(founder.address(), founder.rack(), view);
+            if (!rack.equals(founder.rack())) {
+                change(founder.inRack(rack));
+            }
+        }
     }
 
     Outcome drain(Submission.Drain drain) {

@@ -610,6 +610,7 @@ public final class SequencerState {
         cases.on(Decision.BeginEdition.class, begin -> {
             if (!view.follows(begin.edition())) {
                 make(new Change.EditionBegun(begin.edition(), view.time()));
+                membership.groupFounders();
             }
         });
         cases.on(Decision.TrimProducers.class, trim -> producers.trimTo(trim.bytes()));

@@ -3,7 +3,7 @@ package dev.millrace.cluster.view;
 /**
  * A node of the cluster. Its address is its identity, and its id is a short name for that.
  *
- * @param rack its failure domain; a node that was given none has its own address here
+ * @param rack its failure domain; see {@link Racks#of} for a node that was given none
  * @param startId drawn at random by its newest start, to which the sequencer gave {@code incarnation}
  * @param up whether the leader has heard from it lately: a hint for choosing nodes, and never proof of anything
  * @param reservist release 0.1.0 last started it as a reserve. Nothing reads it, but it is stored
@@ -49,5 +49,9 @@ public record Member(
 
     public Member with(Standing newStanding, boolean nowUp) {
         return new Member(id, address, rack, startId, incarnation, newStanding, nowUp, reservist);
+    }
+
+    public Member inRack(String other) {
+        return new Member(id, address, other, startId, incarnation, standing, up, reservist);
     }
 }

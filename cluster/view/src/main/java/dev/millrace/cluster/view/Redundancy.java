@@ -76,6 +76,11 @@ public final class Redundancy {
                     "Only three nodes vote, since five would give one rack most votes. So a voter that restarts while another is down"
                             + " stops the cluster. Add a node to one of the small racks.");
         }
+        List<String> ungrouped = Racks.yetToBeGrouped(view);
+        if (!ungrouped.isEmpty()) {
+            problems.add("These nodes share a host, but count as failing apart until their next start: "
+                    + some(ungrouped) + ". Restart them one at a time.");
+        }
         return problems;
     }
 
