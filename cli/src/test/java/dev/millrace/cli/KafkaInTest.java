@@ -103,6 +103,17 @@ class KafkaInTest extends KafkaFixture {
     }
 
     @Test
+    void aColumnThatNoMessageHasFilledIsToldOf() throws Exception {
+        client.sql("CREATE STREAM misspelt (kw DOUBLE) WITH (unknown_fields = 'ignore')");
+        createTopics(1, "misspelt");
+        send("misspelt", 0, null, "{\"payload\": {\"kw\": 2}}");
+        connector("in", "misspelt", "--topic=misspelt", "--column=kw=paylod.kw").awaitOutput("no message has had it");
+        await(() -> Logs.sizeOf(client, "misspelt_rejected") > 0);
+
+        assertThat(Logs.column(client, "misspelt_rejected", "source")).containsExactly("--column");
+    }
+
+    @Test
     void aCompactedTopicFillsATable() throws Exception {
         client.sql("CREATE TABLE sites (id INT, name VARCHAR, PRIMARY KEY (id))");
         KafkaBroker.create(admin, KafkaBroker.cleanedAtOnce("sites", "compact", Map.of()));

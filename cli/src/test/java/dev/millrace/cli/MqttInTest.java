@@ -50,6 +50,31 @@ class MqttInTest extends MqttFixture {
     }
 
     @Test
+    void aColumnThatNoMessageHasFilledIsToldOf() throws Exception {
+        client.sql("CREATE STREAM misspelt (kw DOUBLE, hz DOUBLE, site VARCHAR) WITH (unknown_fields = 'ignore')");
+        connect("misspelt", broker.url(), "--column=kw=ENERGY.Powr", "--column=hz=ENERGY.Hz", "--column=site=$3")
+                .awaitOutput("Reading");
+        broker.publish("meters/7", "{\"ENERGY\": {\"Power\": 2, \"Hz\": 50}}");
+        await(() -> Logs.sizeOf(client, "misspelt_rejected") == 2);
+
+        assertThat(Logs.column(client, "misspelt", "hz")).containsExactly(50.0);
+        assertThat(Logs.column(client, "misspelt_rejected", "reason"))
+                .satisfiesExactly(
+                        first -> assertThat(first).asString().contains("'ENERGY.Powr', and no message has had it"),
+                        second -> assertThat(second).asString().contains("'$3'"));
+    }
+
+    @Test
+    void timesAreReadInTheGivenZoneAndUnit() throws Exception {
+        client.sql("CREATE STREAM zoned (ts TIMESTAMP)");
+        connect("zoned", broker.url(), "--zone=Europe/Paris", "--epoch=s").awaitOutput("Reading");
+        broker.publish("meters/7", "{\"ts\": \"2020-01-01T01:00:00\"}", "{\"ts\": 1577836800}");
+        await(() -> Logs.sizeOf(client, "zoned") + Logs.sizeOf(client, "zoned_rejected") == 2);
+
+        assertThat(Logs.column(client, "zoned", "ts")).containsExactly(KafkaFixture.YEAR_2020, KafkaFixture.YEAR_2020);
+    }
+
+    @Test
     void killedConnectorsAndAKilledLeaderLoseNothingAndTheManualsKeyCountsEachOnce() throws Exception {
         client.sql(Files.readString(Path.of("../docs/mqtt.md"))
                 .split("```sql\n", -1)[1]

@@ -7,13 +7,21 @@ import dev.millrace.records.text.JsonMessages;
 import java.util.List;
 
 /** How the fields of a connector's messages become columns: by name, apart from those that {@code --column} gives. */
-public record Fields(List<Dialect.Source> sources) {
+public record Fields(Dialect dialect) {
     public static final Fields BY_NAME = new Fields(List.of());
     public static final int MOST_MESSAGE_BYTES = 8 << 20;
     public static final String TOO_LARGE = "the message is over the limit of " + MOST_MESSAGE_BYTES + " bytes";
 
+    public Fields(List<Dialect.Source> sources) {
+        this(Dialect.ofMessages(sources, null));
+    }
+
+    public List<Dialect.Source> sources() {
+        return dialect.sources();
+    }
+
     public JsonMessages readerOf(Schema schema, boolean refusesDays) {
-        return new JsonMessages(schema, sources, refusesDays);
+        return new JsonMessages(schema, dialect, refusesDays);
     }
 
     /** As a JSON string. */
@@ -22,7 +30,7 @@ public record Fields(List<Dialect.Source> sources) {
     }
 
     void checkAreIn(Schema schema) {
-        for (Dialect.Source source : sources) {
+        for (Dialect.Source source : sources()) {
             if (!source.isOf(schema)) {
                 throw new ConnectorFailure("--column names " + source.column() + ", and there is no such column");
             }

@@ -5,13 +5,14 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
-/** Counts the messages that were rejected or came late, for the operator's log. */
+/** Counts the messages that were rejected or came late, for the operator's log, and has {@link UnfilledColumns} checked. */
 public final class Shortfall {
     private static final long REPORT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final Target target;
     private long late;
     private long rejected;
+    private boolean hasUncheckedRows;
     private long reportedAtNanos = System.nanoTime();
 
     public Shortfall(Target target) {
@@ -20,6 +21,7 @@ public final class Shortfall {
 
     public void onRows(Ack ack) {
         late += Objects.requireNonNullElse(ack.late(), 0);
+        hasUncheckedRows |= ack.accepted() > 0;
     }
 
     public void onRejected(int count) {
@@ -39,6 +41,7 @@ public final class Shortfall {
             log.accept(
                     rejected + " messages gave no row. They are in " + target.rejectedStream() + ", with the reasons");
         }
+        hasUncheckedRows = hasUncheckedRows && !target.unfilled().check(log);
         late = 0;
         rejected = 0;
         reportedAtNanos = System.nanoTime();

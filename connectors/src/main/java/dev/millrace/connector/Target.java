@@ -22,10 +22,12 @@ public final class Target {
     private final Source.Destination pulses;
 
     private final Fields fields;
+    private final UnfilledColumns unfilled;
     private final long createdAt;
 
     private Target(MillraceClient client, String stream, Fields fields) {
         this.fields = fields;
+        unfilled = new UnfilledColumns(this, fields);
         rows = new Source.Destination(client, stream);
         rejected = new Source.Destination(client, client.rejectedOf(stream).name());
         pulses = new Source.Destination(
@@ -94,6 +96,10 @@ public final class Target {
 
     public Fields fields() {
         return fields;
+    }
+
+    UnfilledColumns unfilled() {
+        return unfilled;
     }
 
     public long createdAt() {

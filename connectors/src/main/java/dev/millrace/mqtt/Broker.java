@@ -1,15 +1,20 @@
 package dev.millrace.mqtt;
 
 import dev.millrace.connector.ConnectorFailure;
+import dev.millrace.connector.Outage;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URL;
+import java.net.UnknownHostException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -56,9 +61,15 @@ public final class Broker {
         return Session.digestOf(host.toLowerCase(Locale.ROOT) + " " + port);
     }
 
-    /** Looks its name up afresh. */
-    InetSocketAddress address() {
-        return new InetSocketAddress(host, port);
+    /** Looks its name up afresh. There is at least one. */
+    List<InetSocketAddress> addresses() {
+        try {
+            return Arrays.stream(InetAddress.getAllByName(host))
+                    .map(address -> new InetSocketAddress(address, port))
+                    .toList();
+        } catch (UnknownHostException unknown) {
+            throw new Outage("the broker could not be reached: " + Outage.causeOf(unknown));
+        }
     }
 
     void secure(Channel channel) {

@@ -30,8 +30,10 @@ import io.netty.handler.codec.mqtt.MqttSubscriptionOption;
 import io.netty.handler.codec.mqtt.MqttUnsubAckMessage;
 import io.netty.handler.codec.mqtt.MqttVersion;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetSocketAddress;
 import java.security.cert.CertificateException;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -94,15 +96,14 @@ final class Link extends SimpleChannelInboundHandler<MqttMessage> implements Fee
     private int lastPacketId;
     private int silentPings;
 
-    private Link(Broker broker, String clientId, boolean isOldVersion) {
+    private Link(Broker broker, InetSocketAddress address, String clientId, boolean isOldVersion) {
         this.isOldVersion = isOldVersion;
         channel = new NioSocketChannel();
         channel.config().setConnectTimeoutMillis(1000 * CONNECT_SECONDS);
         broker.secure(channel);
         channel.pipeline().addLast(cutter, new MqttDecoder(Integer.MAX_VALUE), MqttEncoder.INSTANCE, this);
         thread.register(channel).syncUninterruptibly();
-        Throwable failure =
-                channel.connect(broker.address()).awaitUninterruptibly().cause();
+        Throwable failure = channel.connect(address).awaitUninterruptibly().cause();
         if (failure != null) {
             close();
             throw new Outage("the broker could not be reached: " + Outage.causeOf(failure));
@@ -124,7 +125,7 @@ final class Link extends SimpleChannelInboundHandler<MqttMessage> implements Fee
 
     /** It speaks MQTT 5, unless the broker answers that it cannot, or hangs up as some old ones do. It asks whether the broker may be such a one, if a CONNECT gets no answer. */
     static Link open(Broker broker, String clientId, boolean isOldVersion, BooleanSupplier onUnanswered) {
-        Link link = new Link(broker, clientId, isOldVersion);
+        Link link = toAnyAddress(broker, clientId, isOldVersion);
         String refusal = link.answer
                 .handle((given, failure) -> given == null
                         ? ""
@@ -144,6 +145,18 @@ final class Link extends SimpleChannelInboundHandler<MqttMessage> implements Fee
         throw LASTING.contains(refusal) || OTHER_VERSION.contains(refusal)
                 ? new ConnectorFailure(message)
                 : new Outage(message);
+    }
+
+    private static Link toAnyAddress(Broker broker, String clientId, boolean isOldVersion) {
+        for (Iterator<InetSocketAddress> addresses = broker.addresses().iterator(); ; ) {
+            try {
+                return new Link(broker, addresses.next(), clientId, isOldVersion);
+            } catch (Outage unreached) {
+                if (!addresses.hasNext()) {
+                    throw unreached;
+                }
+            }
+        }
     }
 
     boolean hadSession() {

@@ -33,13 +33,13 @@ final class TopicFields {
         }
         int first = pastSpace(json, brace + 1);
         StringJoiner head = new StringJoiner(",", "{", first < json.length && json[first] == '}' ? "" : ",");
+        head.setEmptyValue("{");
         String[] levels = message.topic().split("/", -1);
         for (String name : names) {
             int level = name.equals("$topic") ? 0 : Integer.parseInt(name.substring(1));
-            head.add('"' + name + "\":"
-                    + (level > levels.length
-                            ? "null"
-                            : Fields.quoted(level == 0 ? message.topic() : levels[level - 1])));
+            if (level <= levels.length) {
+                head.add('"' + name + "\":" + Fields.quoted(level == 0 ? message.topic() : levels[level - 1]));
+            }
         }
         byte[] start = head.toString().getBytes(StandardCharsets.UTF_8);
         return new ByteWriter(start.length + json.length)

@@ -1,5 +1,6 @@
 package dev.millrace.cli.client;
 
+import dev.millrace.cli.CommandFailure;
 import dev.millrace.cli.input.InputFlags;
 import dev.millrace.cli.output.Terminal;
 import dev.millrace.client.MillraceClient;
@@ -7,13 +8,20 @@ import dev.millrace.connector.Fields;
 import dev.millrace.connector.Target;
 import dev.millrace.mqtt.Broker;
 import dev.millrace.mqtt.MqttImport;
+import dev.millrace.records.text.Dialect;
+import dev.millrace.records.text.EpochUnit;
+import dev.millrace.records.text.FileTimes;
+import dev.millrace.records.text.FileTimes.RepeatedHour;
 import java.io.BufferedReader;
 import java.io.FileReader;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -58,6 +66,25 @@ public final class MqttCommand {
         private List<String> columns = new ArrayList<>();
 
         @Option(
+                names = "--zone",
+                paramLabel = "ZONE",
+                description = "For times with no offset: +01:00, or a place such as Europe/Paris. Default: UTC.")
+        private @Nullable ZoneId zone;
+
+        @Option(
+                names = "--epoch",
+                paramLabel = "UNIT",
+                description = "For times that are numbers: s, ms, us or ns since 1970. Default: ms.")
+        private @Nullable EpochUnit epochUnit;
+
+        @Option(
+                names = "--repeated-hour",
+                paramLabel = "WHICH",
+                description =
+                        "For the hour that comes twice when the clocks go back: first or second. Default: it is rejected.")
+        private @Nullable RepeatedHour repeatedHour;
+
+        @Option(
                 names = "--client-id",
                 paramLabel = "ID",
                 description =
@@ -86,11 +113,28 @@ public final class MqttCommand {
         @Override
         int run(MillraceClient client) throws IOException {
             Broker source = new Broker(broker, user, password(), authority);
-            Target target = Target.open(client, stream, new Fields(InputFlags.sourcesIn(columns)), this::log);
+            Target target = Target.open(
+                    client, stream, new Fields(Dialect.ofMessages(InputFlags.sourcesIn(columns), times())), this::log);
             MqttImport job = new MqttImport(source, topics, clientId, onlyOldVersion, target, this::log);
             Runtime.getRuntime().addShutdownHook(new Thread(job::stop));
             job.run();
             return CommandLine.ExitCode.OK;
+        }
+
+        private @Nullable FileTimes times() {
+            if (repeatedHour == RepeatedHour.INFER) {
+                throw new CommandFailure(
+                        "--repeated-hour takes first or second, since many devices' messages have no order");
+            }
+            return zone == null && epochUnit == null
+                    ? null
+                    : new FileTimes(
+                            Objects.requireNonNullElse(zone, ZoneOffset.UTC),
+                            null,
+                            epochUnit,
+                            repeatedHour,
+                            false,
+                            null);
         }
 
         private @Nullable String password() throws IOException {

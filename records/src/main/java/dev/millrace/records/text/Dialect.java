@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param notes how the lines of CSV begin that are no records
  * @param decimalMark null if the numbers must show it themselves
  * @param sources the fields that columns come from, where their names do not say
- * @param fileTimes null only in the plain dialect
+ * @param fileTimes null if times are read as in a request
+ * @param isOfFile whether names are matched loosely, and messages may advise a command's options
  * @param unmet the sources that no field has matched yet. Any thread may take from it
  * @param readsOnlyTimes whether all other values are passed over, so that only a time can be at fault
  * @param ofPart gathers the decimal marks of one part of a file, for its reader to judge. Null if the text is judged alone
@@ -28,10 +29,12 @@ public record Dialect(
         @Nullable DecimalMark decimalMark,
         List<Source> sources,
         @Nullable FileTimes fileTimes,
+        boolean isOfFile,
         Set<Source> unmet,
         boolean readsOnlyTimes,
         @Nullable DecimalCommas ofPart) {
-    public static final Dialect PLAIN = new Dialect(Set.of(), List.of(), null, List.of(), null, Set.of(), false, null);
+    public static final Dialect PLAIN =
+            new Dialect(Set.of(), List.of(), null, List.of(), null, false, Set.of(), false, null);
 
     public Dialect {
         for (Source one : sources) {
@@ -60,11 +63,17 @@ public record Dialect(
         }
     }
 
-    /** The plain one, but for where these columns come from. */
-    static Dialect ofMessages(List<Source> sources) {
-        return sources.isEmpty()
+    /** The plain one, but for where these columns come from, and for how times are read unless that is null. */
+    public static Dialect ofMessages(List<Source> sources, @Nullable FileTimes times) {
+        return sources.isEmpty() && times == null
                 ? PLAIN
-                : new Dialect(Set.of(), List.of(), null, sources, null, ConcurrentHashMap.newKeySet(), false, null);
+                : new Dialect(Set.of(), List.of(), null, sources, times, false, allUnmet(sources), false, null);
+    }
+
+    private static Set<Source> allUnmet(List<Source> sources) {
+        Set<Source> unmet = ConcurrentHashMap.newKeySet();
+        unmet.addAll(sources);
+        return unmet;
     }
 
     public static Dialect ofFile(
@@ -73,21 +82,19 @@ public record Dialect(
             @Nullable DecimalMark decimalMark,
             List<Source> sources,
             FileTimes times) {
-        Set<Source> unmet = ConcurrentHashMap.newKeySet();
-        unmet.addAll(sources);
-        return new Dialect(nullMarks, notes, decimalMark, sources, times, unmet, false, null);
+        return new Dialect(nullMarks, notes, decimalMark, sources, times, true, allUnmet(sources), false, null);
     }
 
     public Dialect withTimes(FileTimes times) {
-        return new Dialect(nullMarks, notes, decimalMark, sources, times, unmet, false, null);
+        return new Dialect(nullMarks, notes, decimalMark, sources, times, isOfFile, unmet, false, null);
     }
 
     public Dialect forOnly(FileTimes times) {
-        return new Dialect(nullMarks, notes, decimalMark, sources, times, unmet, true, null);
+        return new Dialect(nullMarks, notes, decimalMark, sources, times, isOfFile, unmet, true, null);
     }
 
     public Dialect gathering(DecimalCommas marks) {
-        return new Dialect(nullMarks, notes, decimalMark, sources, fileTimes, unmet, readsOnlyTimes, marks);
+        return new Dialect(nullMarks, notes, decimalMark, sources, fileTimes, isOfFile, unmet, readsOnlyTimes, marks);
     }
 
     boolean isNote(char[] firstField, int offset, int length) {
@@ -103,14 +110,9 @@ public record Dialect(
         return fileTimes != null && fileTimes.needsFileOrder();
     }
 
-    /** Whether a source is a field of this object, as {@code ENERGY.Voltage} is of {@code ENERGY}. */
-    boolean looksInto(String object) {
-        String path = object + ".";
+    /** Whether a source begins so, as {@code ENERGY.Power[0]} does with {@code ENERGY.} and {@code ENERGY.Power[}. */
+    boolean looksInto(String path) {
         return sources.stream().anyMatch(source -> source.field().regionMatches(true, 0, path, 0, path.length()));
-    }
-
-    boolean isOfFile() {
-        return fileTimes != null;
     }
 
     long parseTime(int column, char[] text, int offset, int length) {

@@ -32,10 +32,15 @@ public final class JsonMessages {
     }
 
     public JsonMessages(Schema schema, List<Dialect.Source> sources, boolean refusesDays) {
+        this(schema, Dialect.ofMessages(sources, null), refusesDays);
+    }
+
+    /** With a dialect {@linkplain Dialect#ofMessages of messages}. */
+    public JsonMessages(Schema schema, Dialect dialect, boolean refusesDays) {
         this.schema = schema;
         rows = new RowsWriter(schema.types());
-        parser = new NdjsonParser(schema, Dialect.ofMessages(sources), rows);
-        byName = sources.isEmpty() ? parser : new NdjsonParser(schema, Dialect.PLAIN, rows);
+        parser = new NdjsonParser(schema, dialect, rows);
+        byName = dialect.sources().isEmpty() ? parser : new NdjsonParser(schema, Dialect.PLAIN, rows);
         doubtedColumns = IntStream.range(0, schema.columns().size())
                 .filter(column -> refusesDays && schema.columns().get(column).type() == ColumnType.TIMESTAMP)
                 .toArray();

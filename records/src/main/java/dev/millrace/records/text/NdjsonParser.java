@@ -116,30 +116,37 @@ final class NdjsonParser {
 
     /** @param path the names of the objects around these fields, each followed by a dot */
     private void readFields(String path) throws IOException {
-        int row = records;
         int likelyColumn = 0;
         for (String field = parser.nextFieldName(); field != null; field = parser.nextFieldName()) {
-            String name = path.isEmpty() ? field : path + field;
-            int column = finder.find(name, likelyColumn);
-            JsonToken value = parser.nextToken();
-            if (value == JsonToken.START_OBJECT && dialect.looksInto(name)) {
-                readFields(name + ".");
-            } else if (column == ColumnFinder.NONE) {
-                if (!schema.ignoresUnknownFields()) {
-                    throw TextBody.fault(line, name, finder.noSuchColumn(name));
-                }
-                parser.skipChildren();
-            } else if (lastNamedIn[column] == row) {
-                throw TextBody.fault(line, name, "the record has this column twice");
-            } else {
-                lastNamedIn[column] = row;
-                likelyColumn = column + 1;
-                put(column, value);
-            }
+            int column = readValue(path.isEmpty() ? field : path + field, parser.nextToken(), likelyColumn);
+            likelyColumn = column == ColumnFinder.NONE ? likelyColumn : column + 1;
         }
     }
 
-    private void put(int column, JsonToken value) throws IOException {
+    /** Returns the column that it went to, if any. */
+    private int readValue(String name, JsonToken value, int likelyColumn) throws IOException {
+        int column = finder.find(name, likelyColumn);
+        if (value == JsonToken.START_OBJECT && dialect.looksInto(name + ".")) {
+            readFields(name + ".");
+        } else if (value == JsonToken.START_ARRAY && dialect.looksInto(name + "[")) {
+            for (int index = 0; parser.nextToken() != JsonToken.END_ARRAY; index++) {
+                readValue(name + "[" + index + "]", parser.currentToken(), 0);
+            }
+        } else if (column == ColumnFinder.NONE) {
+            if (!schema.ignoresUnknownFields()) {
+                throw TextBody.fault(line, name, finder.noSuchColumn(name));
+            }
+            parser.skipChildren();
+        } else if (lastNamedIn[column] == records) {
+            throw TextBody.fault(line, name, "the record has this column twice");
+        } else {
+            lastNamedIn[column] = records;
+            put(name, column, value);
+        }
+        return column;
+    }
+
+    private void put(String name, int column, JsonToken value) throws IOException {
         try {
             if (dialect.passesOver(types[column])) {
                 parser.skipChildren();
@@ -147,7 +154,7 @@ final class NdjsonParser {
                 putPresent(column, value);
             }
         } catch (MillraceException e) {
-            throw TextBody.fault(line, parser.currentName(), e.getMessage());
+            throw TextBody.fault(line, name, e.getMessage());
         }
     }
 

@@ -123,6 +123,17 @@ class MisreadInputTest {
     }
 
     @Test
+    void aPathReachesAnArraysElements() {
+        JsonMessages rows = new JsonMessages(
+                STREAM, List.of(new Source("time", "at[0].day"), new Source("kw", "ENERGY.Power[1]")), true);
+        rows.add(bytes("{\"at\": [{\"day\": \"2026-06-01\"}], \"ENERGY\": {\"Power\": [5, 7, [9]]}}"));
+        rows.add(bytes("{\"ENERGY\": {\"Power\": [5]}, \"at\": [{\"day\": \"2026-06-02\"}]}"));
+
+        assertThat(rows.finish()).isEqualTo(csv("time,kw\n2026-06-01,7\n2026-06-02,", Dialect.PLAIN));
+        assertThatThrownBy(() -> rows.add(bytes("{\"at\": [{}, "))).hasMessageContaining("not valid JSON");
+    }
+
+    @Test
     void aColumnThatHasASourceTakesNoFieldByItsName() {
         JsonMessages rows = new JsonMessages(STREAM, List.of(new Source("time", "data.time")), true);
         rows.add(bytes("{\"time\": \"2026-07-01\", \"data\": {\"time\": \"2026-06-01\"}, \"kw\": 1}"));
