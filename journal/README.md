@@ -127,6 +127,7 @@ Each file records one design decision: the problem, what was tried and measured,
 - [shared-panes](shared-panes.md): Windows: suffixes of shared panes
 - [simulated-storm](simulated-storm.md): The storm in the simulator
 - [simulator](simulator.md): Simulating whole clusters
+- [sick-machines](sick-machines.md): One sick machine: whom a stream waits for, and when the wait ends
 - [sinks](sinks.md): Sinks
 - [soak-and-second-check](soak-and-second-check.md): A soak for containment, and the promises checked again
 - [spare-replicas](spare-replicas.md): Spare replicas still compute every window

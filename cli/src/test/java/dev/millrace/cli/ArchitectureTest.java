@@ -38,7 +38,7 @@ class ArchitectureTest {
             "cli",
             "simulator");
     private static final List<String> CLUSTER_LAYERS = Stream.of(
-                    "runtime storage view consensus ticks placement sequencer control",
+                    "runtime storage view consensus ticks placement sequencer progress control",
                     "log admission coverage fold tables reduce reruns routing",
                     "results delivery derived shards alarms sinks definitions status overview backup archive access")
             .flatMap(line -> Stream.of(line.split(" ")))

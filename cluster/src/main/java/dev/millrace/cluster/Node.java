@@ -172,9 +172,14 @@ public final class Node implements Backend {
                 .watchStep(stream, step.whenCompleteAsync((done, failure) -> {}, loop::executeSoon)));
     }
 
-    /** As {@link #watch}, for any stream. It is called and completed on the loop, so it waits in no queue. */
+    @Override
+    public void noteRefusal(String stream, @Nullable ProducerNumber number, Throwable refusal) {
+        environment.loop().executeSoon(() -> parts.log.holdUps().onRefusedAtTheDoor(stream, number, refusal));
+    }
+
+    /** As {@link #watch}, for the streams that this node serves. It is called and completed on the loop, so it waits in no queue. */
     public void watchStandIn(CompletableFuture<?> standIn) {
-        parts.log.holdUps().watch(null, null, 0, standIn);
+        parts.log.holdUps().watchUnseen(standIn);
     }
 
     @Override

@@ -94,7 +94,7 @@ final class Parts {
         messenger = new Messenger(environment);
         SequencerState state = new SequencerState();
         control = new Controllers(
-                environment.clock(), messenger, state.view(), options.shardBudget(), options.dealsEverything());
+                environment.clock(), messenger, state, options.shardBudget(), options.dealsEverything());
         sequencer = new Sequencer(environment, state, control);
         ticks = new TickLink(environment, messenger, sequencer, options.join());
         ticks.addListener(new LevelWatch(environment, messenger, ticks.view()));

@@ -113,7 +113,7 @@ final class CheckedSession implements Session {
         CompletableFuture<Ack> reply =
                 checked(() -> node.ingest(stream, format, body, own(number), client), Role.INGEST);
         if (reply.isCompletedExceptionally()) {
-            node.watch(stream, reply);
+            var unused = reply.whenComplete((ack, refusal) -> noteRefusal(stream, number, refusal));
         }
         return reply;
     }
@@ -122,6 +122,11 @@ final class CheckedSession implements Session {
     @Override
     public void watch(@Nullable String stream, CompletableFuture<?> step) {
         node.watch(stream, step);
+    }
+
+    @Override
+    public void noteRefusal(String stream, @Nullable ProducerNumber number, Throwable refusal) {
+        node.noteRefusal(stream, own(number), refusal);
     }
 
     @Override

@@ -51,6 +51,11 @@ public interface NodeApi {
      */
     void watch(@Nullable String stream, CompletableFuture<?> step);
 
+    /** The same for a request of records that failed before it came to {@link #ingest}. */
+    default void noteRefusal(String stream, @Nullable ProducerNumber number, Throwable refusal) {
+        watch(stream, CompletableFuture.failedFuture(refusal));
+    }
+
     /** The stream's latest holds, oldest first, as of a fresh tick. */
     CompletableFuture<List<Holds.Hold>> holds(StreamInfo stream);
 

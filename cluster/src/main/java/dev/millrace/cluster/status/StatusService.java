@@ -245,9 +245,7 @@ public final class StatusService {
         for (Member member : view.members()) {
             healthOf(member).problems().forEach(problem -> problems.add(member.address() + ": " + problem));
         }
-        view.stranded()
-                .forEach(stranded -> problems.add("Results are marked, since rows may be waiting for "
-                        + view.member(stranded.memberId()).address() + ". Start it again, or declare it lost."));
+        problems.addAll(control.progress().problems());
         problems.addAll(sequencer.awaitedSources());
         sequencer.clockProblem().ifPresent(problems::add);
         problems.addAll(StoppedQueries.problems(view.catalog()));

@@ -5,7 +5,6 @@ import dev.millrace.records.Ack;
 import dev.millrace.records.Limits;
 import dev.millrace.records.ProducerNumber;
 import io.netty.util.AsciiString;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +31,7 @@ record RecordsEndpoint(Session node, String stream, boolean followsAdvice, Execu
                 Limits.INGEST_BODY_BYTES,
                 body -> node.ingest(stream, head.formatOf(body), body, number)
                         .handleAsync((ack, failure) -> replyTo(number, ack, failure), thread),
-                refusal -> node.watch(stream, CompletableFuture.failedFuture(refusal)));
+                refusal -> node.noteRefusal(stream, number, refusal));
     }
 
     private Reply replyTo(@Nullable ProducerNumber number, Ack ack, @Nullable Throwable failure) {

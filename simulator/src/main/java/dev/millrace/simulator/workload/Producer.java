@@ -108,6 +108,7 @@ final class Producer {
         RecordFormat format = sequence % 8 == 0 ? RecordFormat.NDJSON : RecordFormat.BINARY;
         long sentAt = fleet.world().wallMs();
         request.possiblyApplied++;
+        request.attempts.add(new Request.Attempt(host.address(), sentAt));
         fleet.call(
                 "ingest",
                 host,

@@ -90,15 +90,15 @@ final class AbsentNodesTest {
     }
 
     @Test
-    void aDrainedNodeThatDoesNotAnswerMarksOnlyWhileRequestsMayWaitInIt() {
+    void norIfItsMachineNoLongerAnswers() {
         drain();
         prepareToStop();
+        long delayedBefore = spells().delayedBefore();
         leaving.machine().cutPower();
-        desk.world.runFor(60_000);
-        assertThat(isMarkedNow()).isTrue();
+        desk.world.runFor(45_000);
 
-        desk.world.runFor(280_000);
-        assertThat(isMarkedNow()).isFalse();
+        assertThat(spells().markedBefore()).isZero();
+        assertThat(spells().delayedBefore()).isEqualTo(delayedBefore);
     }
 
     @Test

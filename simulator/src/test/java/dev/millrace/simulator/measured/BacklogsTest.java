@@ -586,6 +586,7 @@ final class BacklogsTest {
     @Test
     void aHoldDoesNotPileUpTheWindowsOfABackfill() {
         define(true);
+        desk.sendThrough(desk.fleet.hosts().get(2));
         long stamp = start - 20 * 3_600_000;
         for (int request = 0; request < 200; request++, stamp += 60_000) {
             if (request == 50) {

@@ -16,7 +16,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** One node is silent, which holds the watermark, while every meter goes on reporting to another. */
+/** A node that serves the stream is silent, which holds the watermark, while every meter goes on reporting to another. */
 final class HeldStateTest {
     private static final String SECONDS = "TUMBLE(s, ts, INTERVAL '1' SECOND)";
     private static final String ALARM =
@@ -76,6 +76,8 @@ final class HeldStateTest {
 
     private static Desk afterAPause(int meters, String queries) {
         Desk desk = underLoad("accepted_at", meters, queries);
+        desk.sendThrough(desk.fleet.hosts().get(2));
+        desk.world.runFor(1_000);
         Machine silent = desk.fleet.hosts().get(2).machine();
         silent.pause();
         desk.world.runFor(15_000);

@@ -313,26 +313,34 @@ final class HeldUpRowsTest {
 
         Ticks ticks = ((Node) desk.fleet.hosts().get((killed + 1) % 3).node()).ticks();
         Spells spells = ticks.view().spells(0);
-        assertThat(spells.holds().lastUntil()).isBetween(desk.now() - 3_000, desk.now() - 1_000);
+        assertThat(spells.holds().lastUntil()).isLessThan(desk.now() - 1_000);
         assertThat(spells.markedBefore()).isLessThan(desk.now() - 9_000);
     }
 
-    @Test
-    void aNodeThatIsSlowToStartAgainIsWaitedForAnew() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNodeThatIsSlowToStartAgainIsWaitedForIfItServesAndIsToldOfOtherwise(boolean serves) {
         desk = new Desk(ReportedTimeFaultsTest.ON_CLOCK + RULES);
         Host entry = desk.fleet.hosts().get(0);
+        if (serves) {
+            desk.sendThrough(entry);
+            desk.world.runFor(500);
+        }
         Runnable start = stop(List.of(entry), Machine::kill);
-        desk.world.runFor(35_000);
+        desk.world.runFor(serves ? 8_000 : 35_000);
         start.run();
         assertThat(desk.world.runUntil(() -> entry.node() != null, 5_000)).isTrue();
         entry.machine().pause();
-        send(0, List.of(desk.now()), nextNumber++, () -> {});
+        long stamp = desk.now();
+        send(0, List.of(stamp), nextNumber++, () -> {});
         desk.world.runFor(5_000);
         entry.machine().resume();
         desk.world.runFor(8_000);
 
-        assertThat(lateRows).isZero();
-        assertThat(windows("q")).hasSize(1);
+        assertThat(lateRows).isEqualTo(serves ? 0 : 1);
+        assertThat(windows("q")).hasSize(serves ? 1 : 0);
+        assertThat(desk.notices("q").stream().anyMatch(notice -> notice.covers(stamp)))
+                .isEqualTo(!serves);
     }
 
     @ParameterizedTest

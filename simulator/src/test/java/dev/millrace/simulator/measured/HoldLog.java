@@ -48,7 +48,10 @@ final class HoldLog {
             } else if (change instanceof Change.HoldOwed owed) {
                 owedByStream.put(owed.streamId(), owed.until());
                 if (!owed.isCut()) {
-                    assertBounded(owed, of(owed.streamId()).lastKey(), owed.until(), tick);
+                    // While producers keep up, a hold is owed and yet none has begun.
+                    Map.Entry<Long, Long> last = of(owed.streamId()).lastEntry();
+                    assertBounded(
+                            owed, last != null && last.getValue() > time ? last.getKey() : time, owed.until(), tick);
                 }
             }
         }

@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Windows wait for any silent node, since rows may lie unread in its sockets. They are marked if it has stalled. */
+/** Windows wait for a silent node that serves their stream, and are marked if it has stalled. Rows that lay at any other are told of. */
 final class SilentNodeTest {
     private static final String RULES = "CREATE STREAM s (kw INT);"
             + "CREATE QUERY q AS SELECT COUNT(*) FROM TUMBLE(s, accepted_at, INTERVAL '200 ms') GROUP BY window_end";
@@ -43,11 +43,11 @@ final class SilentNodeTest {
 
     @ParameterizedTest
     @ValueSource(ints = {3, 40})
-    void anIdleNodesHiccupIsWaitedOutWithNoMark(int nodes) {
+    void anIdleNodesHiccupIsNotWaitedFor(int nodes) {
         begin(nodes, false);
         pauseInMidWindow(300);
 
-        assertThat(longestHoldMs).isBetween(1L, 280L);
+        assertThat(longestHoldMs).isZero();
         assertThat(windowsAfter(0)).isNotEmpty().noneMatch(ResultLine.Window::gap);
     }
 
@@ -110,41 +110,57 @@ final class SilentNodeTest {
         "40, false, false",
         "40, true, true"
     })
-    void aFirstRequestThatMeetsAnIdleNodesStallHasTheFirstWindowMarked(int nodes, boolean ofLeader, boolean withAlarm) {
+    void aFirstRequestThatMeetsAnIdleNodesStallIsToldWhenItLands(int nodes, boolean ofLeader, boolean withAlarm) {
         begin(nodes, ofLeader);
         if (withAlarm) {
             desk.sql("CREATE ALARM low ON TUMBLE(s, accepted_at, INTERVAL '200 ms') RAISE WHEN COUNT(*) < 15");
         }
+        String name = withAlarm ? "low" : "q";
+        List<ResultLine> lines = desk.followOn(well, new Cursor(name, null));
         desk.world.after(untilPauseMs() + 1, () -> send(silent, "p", 0));
         long pausedAt = pauseInMidWindow(2_000);
 
-        assertThat(windowsAfter(pausedAt)).isNotEmpty().allMatch(ResultLine.Window::gap);
+        assertThat(Desk.noticesIn(lines, name))
+                .anyMatch(notice -> notice.covers(pausedAt + (ofLeader ? 80 : 0)) && notice.covers(pausedAt + 2_000));
+        assertThat(windowsAfter(pausedAt + 2_200)).isNotEmpty().allMatch(ResultLine.Window::gap);
     }
 
     @Test
-    void aStreamThatHasHadNoRecordIsMarkedWithTheOthers() {
+    void aCopyThatLayAtAnIdleNodeWhileItsRequestGotThroughElsewhereIsNotToldOf() {
+        begin(3, false);
+        desk.world.after(untilPauseMs() + 1, () -> send(silent, "p", 0));
+        desk.world.after(untilPauseMs() + 50, () -> send(well, "p", 0));
+        long pausedAt = pauseInMidWindow(5_000);
+
+        assertThat(desk.notices("q")).noneMatch(notice -> notice.from() < pausedAt + 4_000);
+    }
+
+    @Test
+    void aStallMarksOnlyTheStreamsThatTheNodeServes() {
         begin(3, false);
         desk.sql("CREATE STREAM unused (kw INT)");
+        send(silent, "p", 0);
         watchFirstMarkOf("unused");
         long pausedAt = pauseInMidWindow(550);
 
-        assertThat(markedFrom).isLessThan(pausedAt + 100);
+        assertThat(markedFrom).isEqualTo(Long.MAX_VALUE);
+        assertThat(windowsAfter(pausedAt)).first().matches(ResultLine.Window::gap);
     }
 
     @ParameterizedTest
-    @CsvSource({"550, false, false", "550, true, true", "1200, false, true", "1200, true, true"})
-    void beforeAnyRecordAShortStallIsMarkedOnlyIfRowsWaited(long pauseMs, boolean rowsWait, boolean isMarked) {
+    @CsvSource({"550, false", "550, true", "1200, false", "1200, true"})
+    void beforeAnyRecordAStallIsToldOnlyIfRowsWaited(long pauseMs, boolean rowsWait) {
         for (boolean ofLeader : List.of(false, true)) {
             choose(3, ofLeader);
             if (rowsWait) {
                 desk.world.after(untilPauseMs() + 1, () -> send(silent, "p", 0));
             }
-            watchFirstMarkOf("s");
             long pausedAt = pauseInMidWindow(pauseMs);
 
-            assertThat(markedFrom)
+            assertThat(desk.notices("q"))
                     .as("leader: %s, paused at %d", ofLeader, pausedAt)
-                    .matches(from -> isMarked ? from < pausedAt + 100 : from == Long.MAX_VALUE);
+                    .hasSize(rowsWait ? 1 : 0)
+                    .allMatch(notice -> notice.covers(pausedAt + 100) && notice.covers(pausedAt + pauseMs));
         }
     }
 

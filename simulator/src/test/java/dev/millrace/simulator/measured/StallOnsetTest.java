@@ -142,7 +142,7 @@ final class StallOnsetTest {
     }
 
     @Test
-    void theFirstRowsThatANodeGetsAreCoveredFromTheStartOfItsStall() {
+    void theFirstRowsThatANodeGetsAreToldOfFromTheStartOfItsStall() {
         desk = new Desk(RULES);
         desk.world.every(10, () -> desk.sendThrough(desk.fleet.hosts().get(0)));
         String leader = desk.status().leader();
@@ -155,7 +155,11 @@ final class StallOnsetTest {
         idle.machine().resume();
         desk.world.runFor(2_000);
 
-        assertThat(windows("q", stalledAt)).first().matches(ResultLine.Window::gap);
+        for (String name : List.of("q", "layered", "overAlert", "low")) {
+            assertThat(desk.notices(name))
+                    .as(name)
+                    .anyMatch(notice -> notice.covers(stalledAt) && notice.covers(stalledAt + 2_000));
+        }
     }
 
     @ParameterizedTest

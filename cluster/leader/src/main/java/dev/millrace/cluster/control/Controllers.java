@@ -2,9 +2,11 @@ package dev.millrace.cluster.control;
 
 import dev.millrace.cluster.consensus.Consensus;
 import dev.millrace.cluster.placement.PlacementController;
+import dev.millrace.cluster.progress.Progress;
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.sequencer.Control;
+import dev.millrace.cluster.sequencer.SequencerState;
 import dev.millrace.cluster.sequencer.commands.Decision;
 import dev.millrace.cluster.ticks.Envelope;
 import dev.millrace.cluster.ticks.NodeReport;
@@ -33,8 +35,7 @@ public final class Controllers implements Control {
     private final Messenger messenger;
     private final ClusterView view;
     private final Reports reports;
-    private final SilenceWatch silenceWatch;
-    private final Doubts doubts;
+    private final Progress progress;
     private final HoldMemory holdMemory;
     private final Housekeeping housekeeping;
     private final TickPace pace;
@@ -49,14 +50,13 @@ public final class Controllers implements Control {
     private long reviewAtMs;
     private long lastReviewTime;
 
-    /** The view is the sequencer's own. */
-    public Controllers(Clock clock, Messenger messenger, ClusterView view, long shardBudget, boolean dealsEverything) {
+    public Controllers(
+            Clock clock, Messenger messenger, SequencerState state, long shardBudget, boolean dealsEverything) {
         this.clock = clock;
         this.messenger = messenger;
-        this.view = view;
+        view = state.view();
         reports = new Reports(clock);
-        doubts = new Doubts(clock, view, messenger::isRefusedBy);
-        silenceWatch = new SilenceWatch(view, reports, messenger::isRefusedBy, messenger::silenceMs, doubts::isClear);
+        progress = new Progress(clock, messenger, view, state.producerProgress());
         holdMemory = new HoldMemory(view, reports);
         backups = new Backups(clock);
         housekeeping = new Housekeeping(view, reports, new CutHolds(clock, messenger, backups));
@@ -69,12 +69,20 @@ public final class Controllers implements Control {
         farewells = new Farewells(view, messenger);
         statements = new StatementGate(view, reports, clock);
         reviewAtMs = clock.steadyMs();
-        messenger.on(LeadersReport.class, (from, own) -> reports.add(own.report()));
+        messenger.on(LeadersReport.class, (from, own) -> {
+            reports.add(own.report());
+            progress.onLeadersReport(own.report());
+        });
     }
 
     /** Of use on the leader only. */
     public Reports reports() {
         return reports;
+    }
+
+    /** Of use on the leader only. */
+    public Progress progress() {
+        return progress;
     }
 
     public Backups backups() {
@@ -100,19 +108,17 @@ public final class Controllers implements Control {
     public void onLeaderChanged() {
         lastReviewTime = 0;
         reports.startListening();
-        silenceWatch.onLeaderChanged();
-        doubts.onLeaderChanged();
+        progress.onLeaderChanged();
         health.forget();
         reducers.onLeaderChanged();
     }
 
     @Override
     public void hear(List<Envelope> envelopes, List<NodeReport> nodeReports, List<Vouch> vouches) {
-        vouches.forEach(doubts::onVouch);
+        progress.hear(envelopes, nodeReports, vouches);
         envelopes.forEach(pace::onSubmission);
         for (NodeReport report : nodeReports) {
             reports.add(report);
-            silenceWatch.onReport(report);
             if (report.address().equals(messenger.address())) {
                 List<String> others = new ArrayList<>(view.voters());
                 others.remove(report.address());
@@ -123,8 +129,7 @@ public final class Controllers implements Control {
 
     @Override
     public void decide(Consensus raft, long previousTime, long time, List<Decision> decisions) {
-        silenceWatch.review(previousTime, time, decisions::add);
-        doubts.review(previousTime, time, decisions::add);
+        progress.review(previousTime, time, decisions::add);
         // A review must see what the previous one decided.
         if (clock.steadyMs() < reviewAtMs || view.time() < lastReviewTime) {
             return;

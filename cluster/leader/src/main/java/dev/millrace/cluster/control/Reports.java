@@ -86,11 +86,6 @@ public final class Reports implements Evidence {
         return report == null ? 0 : report.health().backlogMs();
     }
 
-    long ageMs(Member member) {
-        Received received = byAddress.get(member.address());
-        return received == null ? Long.MAX_VALUE : clock.steadyMs() - received.atMs();
-    }
-
     /** The newest from the member's current start, even if it came before this node was leading. */
     @Nullable
     NodeReport lastOf(Member member) {

@@ -104,7 +104,7 @@ public final class SequencerState {
     private final AuditLog audit = new AuditLog();
     private final DerivedRule derived = new DerivedRule(view, registry, this::make);
     private final BatchJudge judge = new BatchJudge(view, registry, producers, conditions, derived);
-    private final HoldRule holdRule = new HoldRule(view, registry.watermarks(), this::make);
+    private final HoldRule holdRule = new HoldRule(view, registry.watermarks(), producers::acceptedAt, this::make);
     private final LossRule lossRule = new LossRule(view, origins, registry, audit, this::make);
     private final Membership membership = new Membership(view, origins, this::make);
     private final Cases<Decision> decisions = Cases.of(Decision.class, this::declare);
@@ -121,6 +121,10 @@ public final class SequencerState {
 
     public ClusterView view() {
         return view;
+    }
+
+    public ProducerProgress producerProgress() {
+        return new ProducerProgress(producers, registry.watermarks());
     }
 
     AuditLog audit() {
@@ -636,6 +640,8 @@ public final class SequencerState {
         cases.ignore(Decision.ClocksSeemFast.class);
         cases.ignore(Decision.CutHold.class);
         cases.ignore(Decision.AllHeldUp.class);
+        cases.ignore(Decision.StreamsHeldUp.class);
+        cases.ignore(Decision.KeepingUp.class);
     }
 
     private void cut(Decision.ShardsSaved saved) {

@@ -10,8 +10,6 @@ import dev.millrace.cluster.view.Patience;
 import dev.millrace.cluster.view.Stranded.Sender;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Submission;
-import dev.millrace.engine.time.Edition;
-import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.ProducerNumber;
 import java.util.ArrayDeque;
@@ -23,7 +21,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,30 +36,49 @@ public final class HoldUps {
     /** A large body takes its own time to read, which is no stall. */
     private static final long BYTES_IN_A_MS = 8 << 10;
 
+    private static final long[] SOME = {Sender.UNNAMED};
+    private static final long[] NONE = {};
+
+    /** Whose rows a wait holds up. */
+    private record Scope(@Nullable Integer streamId, boolean isUnseen) {
+        /** Rows are in hand, but their stream is not known. */
+        static final Scope ANY = new Scope(null, false);
+
+        /** No rows are in hand, but some may be waiting unread, for the streams that this node serves. */
+        static final Scope UNSEEN = new Scope(null, true);
+
+        static Scope of(@Nullable StreamInfo stream) {
+            return stream == null ? ANY : new Scope(stream.id(), false);
+        }
+    }
+
     /** What a sign is about, and whether it is of a stall. */
-    private record Topic(@Nullable Integer streamId, boolean isStall) {}
+    private record Topic(Scope scope, boolean isStall) {}
+
+    private record Sign(Scope scope, long madeAtMs) {}
 
     private static final class Unanswered {
-        final @Nullable Integer streamId;
-        final @Nullable ProducerNumber number;
+        final Scope scope;
         final long sinceMs;
         final long patienceMs;
         final long stallMs;
         final boolean isDerived;
+
+        @Nullable
+        ProducerNumber number;
+
+        /** It may have lain unread since then. */
+        long sentAtMs;
+
+        boolean isWaitNoted;
         boolean isOver;
 
-        Unanswered(
-                @Nullable StreamInfo stream,
-                @Nullable ProducerNumber number,
-                long sinceMs,
-                long patienceMs,
-                long bodyBytes) {
-            this.number = number;
-            stallMs = Patience.STALL_MS + bodyBytes / BYTES_IN_A_MS;
-            streamId = stream == null ? null : stream.id();
-            isDerived = stream != null && stream.schema().isDerived();
+        Unanswered(Scope scope, boolean isDerived, long sinceMs, long patienceMs, long bodyBytes) {
+            this.scope = scope;
+            this.isDerived = isDerived;
             this.sinceMs = sinceMs;
             this.patienceMs = patienceMs;
+            stallMs = Patience.STALL_MS + bodyBytes / BYTES_IN_A_MS;
         }
 
         long overdueMsAt(long nowMs) {
@@ -73,6 +90,7 @@ public final class HoldUps {
     private final Clock clock;
     private final Ticks ticks;
     private final TimedProducers producers;
+    private final UnmarkedWaits unmarked;
 
     /** Oldest first. One that is answered out of turn leaves once it is first, or at the next check. */
     private final Deque<Unanswered> unanswered = new ArrayDeque<>();
@@ -83,8 +101,8 @@ public final class HoldUps {
     /** The streams that this node's requests have named only in their bodies, as line protocol's do. */
     private final Set<Integer> namedInBodies = new TreeSet<>();
 
-    /** When each sign that has no outcome yet was submitted, oldest first. */
-    private final Deque<Long> signsUnderWay = new ArrayDeque<>();
+    /** Those that have no outcome yet, oldest first. */
+    private final Deque<Sign> signsUnderWay = new ArrayDeque<>();
 
     private boolean isLookingUp;
 
@@ -97,7 +115,8 @@ public final class HoldUps {
         loop = environment.loop();
         clock = environment.clock();
         this.ticks = ticks;
-        producers = new TimedProducers(clock, ticks.view());
+        producers = new TimedProducers(clock, ticks.view(), this::announce);
+        unmarked = new UnmarkedWaits(clock, ticks);
         checkedAtMs = promptAtMs = clock.steadyMs();
         loop.every(CHECK_GAP_MS, this::check);
     }
@@ -106,13 +125,49 @@ public final class HoldUps {
         return producers;
     }
 
+    /** The leader hears of a new producer before it hears of its rows. */
+    private void announce(Sender newcomer) {
+        Member self = ticks.self();
+        if (self != null && !ticks.view().sendersOf(self).contains(newcomer)) {
+            ticks.vouch(new Vouch(self.id(), overdueMsAt(clock.steadyMs()), NONE, List.of(newcomer)));
+        }
+    }
+
+    /** For a request that gets no further. If that is the cluster's doing, this node serves its producer all the same. */
+    public void onRefusedAtTheDoor(String streamName, @Nullable ProducerNumber number, Throwable failure) {
+        if (ourRefusalIn(failure) != null) {
+            producers.note(streamName, number);
+        }
+        watch(streamName, number, 0, CompletableFuture.failedFuture(failure));
+    }
+
+    /** For a request whose sender says that the cluster has already held it up for this long. */
+    public void noteHeldUp(String streamName, long forMs) {
+        StreamInfo stream = ticks.view().catalog().findStream(streamName);
+        if (stream != null && forMs > Patience.STALL_MS) {
+            unmarked.add(stream.id(), null, clock.steadyMs() - forMs);
+            unmarked.tell();
+        }
+    }
+
     /** The node takes no more requests. Rows that it cannot see may then be waiting for it, until the future says that its producers have left. */
     public void onPortClosed(CompletableFuture<?> producersLeft) {
-        Member self = ticks.self();
-        if (self != null
-                && (ticks.view().mayBeSentRows(self)
-                        || !producers.newcomers(self).isEmpty())) {
-            watch(null, null, 0, producersLeft);
+        watchUnseen(producersLeft);
+    }
+
+    /** Follows something that waits as long as a request would that nobody has read yet. */
+    public void watchUnseen(CompletableFuture<?> standIn) {
+        long sinceMs = arrivalMs();
+        loop.whenDone(standIn, (done, failure) -> unmarked.noteUnreadFrom(sinceMs));
+        if (mayHoldRows()) {
+            follow(
+                    new Unanswered(
+                            Scope.UNSEEN,
+                            false,
+                            sinceMs,
+                            Patience.leastIn(ticks.view().catalog()),
+                            0),
+                    standIn);
         }
     }
 
@@ -133,22 +188,42 @@ public final class HoldUps {
             watchLookUp(streamName, number, bodyBytes, reply);
             return;
         }
+        long patienceMs = streamName == null ? Patience.leastIn(ticks.view().catalog()) : Patience.of(stream);
+        boolean isDerived = stream != null && stream.schema().isDerived();
+        Unanswered request = new Unanswered(Scope.of(stream), isDerived, arrivalMs(), patienceMs, bodyBytes);
+        request.number = number;
+        request.sentAtMs = unmarked.earliestSendingOf(request.sinceMs);
+        if (clock.steadyMs() - request.sentAtMs > request.stallMs) {
+            noteWait(request);
+            loop.execute(unmarked::tell);
+        }
+        follow(request, reply);
+    }
+
+    private void noteWait(Unanswered request) {
+        Integer streamId = request.scope.streamId;
+        if (streamId != null && !request.isDerived && !request.isWaitNoted) {
+            request.isWaitNoted = true;
+            unmarked.add(streamId, request.number, request.sentAtMs);
+        }
+    }
+
+    private long arrivalMs() {
         long nowMs = clock.steadyMs();
-        Unanswered request = new Unanswered(
-                stream,
-                number,
-                isPromptSince(promptAtMs, nowMs) ? nowMs : promptAtMs,
-                streamName == null ? Patience.leastIn(ticks.view().catalog()) : Patience.of(stream),
-                bodyBytes);
+        return isPromptSince(promptAtMs, nowMs) ? nowMs : promptAtMs;
+    }
+
+    private void follow(Unanswered request, CompletableFuture<?> reply) {
         unanswered.add(request);
         loop.whenDone(reply, (done, failure) -> {
             request.isOver = true;
             while (!unanswered.isEmpty() && unanswered.element().isOver) {
                 unanswered.remove();
             }
-            Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
-            if (cause instanceof MillraceException refusal && isOurDoing(refusal.code())) {
-                onRefusal(request.streamId, refusal);
+            MillraceException refusal = ourRefusalIn(failure);
+            if (refusal != null) {
+                onRefusal(request.scope, refusal);
+                noteWait(request);
             }
         });
     }
@@ -160,18 +235,17 @@ public final class HoldUps {
     public long untoldMs() {
         long nowMs = clock.steadyMs();
         boolean isOutOfTouch = ticks.self() == null || ticks.silenceMs() > Patience.STALL_MS;
-        if (!signsUnderWay.isEmpty() && nowMs - signsUnderWay.element() > Patience.STALL_MS) {
-            return Math.max(Patience.MOST_MS + 1, nowMs - signsUnderWay.element());
+        long signAtMs = signsUnderWay.isEmpty() ? Long.MAX_VALUE : signsUnderWay.element().madeAtMs;
+        if (signAtMs < nowMs - Patience.STALL_MS) {
+            return Math.max(Patience.MOST_MS + 1, nowMs - signAtMs);
         }
-        long sinceMs = Math.min(
-                signsUnderWay.isEmpty() ? Long.MAX_VALUE : signsUnderWay.element(),
-                unanswered.isEmpty() ? Long.MAX_VALUE : unanswered.element().sinceMs);
+        long sinceMs = Math.min(signAtMs, unanswered.isEmpty() ? Long.MAX_VALUE : unanswered.element().sinceMs);
         return isOutOfTouch && sinceMs <= nowMs ? Math.max(1, nowMs - sinceMs) : 0;
     }
 
     /** The stream's hold has just saved a request from being late, so more may follow. */
     void onCatchingUp(int streamId) {
-        tell(new Topic(streamId, false), 0);
+        tell(new Topic(new Scope(streamId, false), false), 0);
     }
 
     /** A node that has yet to join cannot tell which stream a name means. */
@@ -197,17 +271,29 @@ public final class HoldUps {
         ticks.afterFreshTick(() -> fresh.complete(true), fresh::completeExceptionally);
     }
 
-    private void onRefusal(@Nullable Integer streamId, MillraceException refusal) {
-        if (streamId == null && refusal.code().httpStatus() == 429 && !namedInBodies.isEmpty()) {
+    private void onRefusal(Scope scope, MillraceException refusal) {
+        if (scope.equals(Scope.ANY) && refusal.code().httpStatus() == 429 && !namedInBodies.isEmpty()) {
             // One such producer that sends too much must not mark the streams that none writes to.
-            namedInBodies.forEach(each -> tell(new Topic(each, true), refusal.retryAfterMs()));
+            namedInBodies.forEach(each -> tell(new Topic(new Scope(each, false), true), refusal.retryAfterMs()));
         } else {
-            tell(new Topic(streamId, true), refusal.retryAfterMs());
+            tell(new Topic(scope, true), refusal.retryAfterMs());
         }
     }
 
-    private static boolean isOurDoing(ErrorCode code) {
-        return code.httpStatus() == 429 || code.httpStatus() == 503;
+    /** Null unless the failure is the cluster's doing. */
+    private static @Nullable MillraceException ourRefusalIn(@Nullable Throwable failure) {
+        Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+        return cause instanceof MillraceException refusal
+                        && (refusal.code().httpStatus() == 429 || refusal.code().httpStatus() == 503)
+                ? refusal
+                : null;
+    }
+
+    /** Until this start has been admitted, the leader waits for the producers of the last one by itself. */
+    private boolean mayHoldRows() {
+        Member self = ticks.self();
+        return self != null
+                && (ticks.view().mayHoldRows(self) || !producers.newcomers(self).isEmpty());
     }
 
     private static boolean isPromptSince(long sinceMs, long nowMs) {
@@ -217,29 +303,40 @@ public final class HoldUps {
     /** Stalls that each are too short to notice add up, unless the loop keeps time between them. */
     private void check() {
         long nowMs = clock.steadyMs();
-        if (nowMs - promptAtMs > Patience.STALL_MS + CHECK_GAP_MS && ticks.self() != null) {
-            tellOfWait(new Topic(null, true), nowMs - promptAtMs);
+        if (nowMs - promptAtMs > Patience.STALL_MS + CHECK_GAP_MS) {
+            unmarked.noteUnreadFrom(promptAtMs);
+            if (mayHoldRows()) {
+                tell(new Topic(Scope.UNSEEN, true), 0);
+            }
         }
-        long stoodMs = nowMs - checkedAtMs - CHECK_GAP_MS;
-        promptAtMs = isPromptSince(checkedAtMs, nowMs) ? nowMs : promptAtMs;
+        if (isPromptSince(checkedAtMs, nowMs)) {
+            promptAtMs = nowMs;
+            unmarked.noteTime();
+        }
         checkedAtMs = nowMs;
         unanswered.removeIf(request -> request.isOver);
-        unanswered.stream()
-                .takeWhile(request -> nowMs - request.sinceMs > Patience.LEAST_MS)
+        overdueAt(nowMs)
                 .filter(request -> nowMs - request.sinceMs > Math.min(request.patienceMs, request.stallMs))
                 .toList()
-                .forEach(request -> tellOfWait(
-                        new Topic(request.streamId, nowMs - request.sinceMs > request.stallMs),
-                        nowMs - request.sinceMs));
-        // After a pause that only rows would make a stall, it must first read its sockets.
-        if (stoodMs <= Patience.LEAST_MS || !Patience.excuses(ticks.view(), stoodMs)) {
-            vouch(nowMs);
-        }
+                .forEach(request -> tell(new Topic(request.scope, nowMs - request.sinceMs > request.stallMs), 0));
+        overdueAt(nowMs)
+                .filter(request -> nowMs - request.sinceMs > request.stallMs)
+                .forEach(this::noteWait);
+        unmarked.tell();
+        vouch(nowMs);
     }
 
-    /** A wait that names no stream does not show that there are rows. */
-    private void tellOfWait(Topic topic, long waitMs) {
-        tell(topic.streamId == null && Patience.excuses(ticks.view(), waitMs) ? new Topic(null, false) : topic, 0);
+    private Stream<Unanswered> overdueAt(long nowMs) {
+        return unanswered.stream()
+                .takeWhile(request -> nowMs - request.sinceMs > Patience.LEAST_MS)
+                .filter(request -> !request.isOver);
+    }
+
+    private long overdueMsAt(long nowMs) {
+        return overdueAt(nowMs)
+                .filter(request -> !request.isDerived && !isMarked(request.scope.streamId))
+                .mapToLong(request -> request.overdueMsAt(nowMs))
+                .reduce(0, Math::max);
     }
 
     private void vouch(long nowMs) {
@@ -247,22 +344,12 @@ public final class HoldUps {
         if (self == null) {
             return;
         }
-        List<Unanswered> overdue = unanswered.stream()
-                .takeWhile(request -> nowMs - request.sinceMs > Patience.LEAST_MS)
-                .filter(request -> !request.isDerived && !isMarked(request.streamId))
-                .toList();
-        long[] waiting = LongStream.concat(
-                        producers.withUnknownStreams(),
-                        overdue.stream().mapToLong(request -> Sender.producerOf(request.number)))
-                .distinct()
-                .limit(ticks.view().follows(Edition.EIGHTH) ? 1 : Long.MAX_VALUE)
-                .toArray();
-        List<Sender> newcomers = producers.newcomers(self);
-        if (waiting.length > 0 || !newcomers.isEmpty() || ticks.view().mayBeSentRows(self)) {
-            long overdueMs = overdue.stream()
-                    .mapToLong(request -> request.overdueMsAt(nowMs))
-                    .reduce(0, Math::max);
-            ticks.vouch(new Vouch(self.id(), overdueMs, waiting, newcomers));
+        long overdueMs = overdueMsAt(nowMs);
+        boolean hasUnknownRows = producers.hasUnknownStreams()
+                || overdueAt(nowMs).anyMatch(request -> request.scope.equals(Scope.ANY))
+                || signsUnderWay.stream().anyMatch(sign -> sign.scope.equals(Scope.ANY));
+        if (overdueMs > 0 || hasUnknownRows || mayHoldRows()) {
+            ticks.vouch(new Vouch(self.id(), overdueMs, hasUnknownRows ? SOME : NONE, producers.newcomers(self)));
         }
     }
 
@@ -278,9 +365,18 @@ public final class HoldUps {
         Long told = toldThroughMs.get(topic);
         if (told == null || throughMs >= told + TELLING_GAP_MS) {
             toldThroughMs.put(topic, throughMs);
-            Submission.HeldUp sign = new Submission.HeldUp(topic.streamId, retryAfterMs);
-            signsUnderWay.add(nowMs);
-            ticks.submit(topic.isStall ? new Submission.Stalled(sign) : sign, outcome -> signsUnderWay.remove(nowMs));
+            Sign sign = new Sign(topic.scope, nowMs);
+            signsUnderWay.add(sign);
+            ticks.submit(submissionOf(topic, retryAfterMs), outcome -> signsUnderWay.remove(sign));
         }
+    }
+
+    private Submission submissionOf(Topic topic, long retryAfterMs) {
+        Member self = ticks.self();
+        if (topic.scope.isUnseen && self != null && ticks.view().waitsOnlyForServingNodes()) {
+            return new Submission.NodeHeldUp(self.id(), topic.isStall);
+        }
+        Submission.HeldUp sign = new Submission.HeldUp(topic.scope.streamId, retryAfterMs);
+        return topic.isStall ? new Submission.Stalled(sign) : sign;
     }
 }

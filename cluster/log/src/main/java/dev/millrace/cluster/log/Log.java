@@ -59,6 +59,7 @@ public final class Log {
         ticks.addListener(new Ticks.Listener() {
             @Override
             public void onTick(Tick tick) {
+                holdUps.producers().resolveNames();
                 cache.onTick(tick);
                 history.onTick();
                 auditor.onTick(tick);

@@ -5,6 +5,7 @@ import dev.millrace.cluster.ticks.NodeReport.Sighting;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
+import dev.millrace.cluster.view.Patience;
 import dev.millrace.cluster.view.Stranded.Sender;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.records.ProducerNumber;
@@ -15,14 +16,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.stream.LongStream;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The producers that are expected to send this node rows. If it dies, any of them may know no other node, and wait for this one to restart. */
+/** The producers that this node serves. If it falls silent, any of them may know no other node, and wait for this one. */
 public final class TimedProducers {
-    private static final long REMEMBERED_MS = 5 * 60_000;
-
     /** Requests that are further apart are no habit. It allows for a day of 25 hours. */
     private static final long LONGEST_PERIOD_MS = 26 * 3_600_000;
 
@@ -31,20 +30,54 @@ public final class TimedProducers {
 
     private record Unresolved(String streamName, long producer) {}
 
-    /** @param dueByMs after this it has missed its turn, having paused for twice as long as it did before */
-    private record Habit(long heardAtMs, long viewTime, long dueByMs) {
-        Habit andAt(long nowMs, long time) {
-            long pauseMs = nowMs - heardAtMs;
-            return new Habit(nowMs, time, Math.max(dueByMs, nowMs + (pauseMs > LONGEST_PERIOD_MS ? 0 : 2 * pauseMs)));
+    /** A balancer that picks a node at random seldom passes one over for more rounds than this. */
+    private static final int MOST_ROUNDS_AWAY = 8;
+
+    private static final class Habit {
+        long heardAtMs;
+        long viewTime;
+        long sequence;
+
+        /** After this it has missed its turn, having paused for twice as long as it did before. */
+        long dueByMs;
+
+        /** If it takes several nodes in turn, its longest stay away from this one, and when it last came back. */
+        long awayMs;
+
+        long backAtMs;
+
+        Habit(long nowMs, long sequence) {
+            heardAtMs = dueByMs = nowMs;
+            this.sequence = sequence;
+        }
+
+        void note(long nowMs, long number, int nodes) {
+            long pauseMs = nowMs - heardAtMs > LONGEST_PERIOD_MS ? 0 : nowMs - heardAtMs;
+            long step = number - sequence;
+            if (step > 1 && step <= (long) MOST_ROUNDS_AWAY * nodes) {
+                awayMs = Math.max(awayMs, pauseMs);
+                backAtMs = nowMs;
+            } else if (nowMs - backAtMs > 2 * awayMs) {
+                awayMs = 0;
+            }
+            dueByMs = Math.max(dueByMs, nowMs + 2 * pauseMs);
+            heardAtMs = nowMs;
+            sequence = number;
         }
 
         boolean isExpectedAt(long nowMs) {
-            return nowMs <= Math.max(dueByMs, heardAtMs + REMEMBERED_MS);
+            return nowMs <= Math.max(dueByMs, heardAtMs + Patience.SERVES_FOR_MS);
+        }
+
+        Stream<Sighting> sightingsOf(Sender sender) {
+            Sighting last = new Sighting(sender, viewTime, false);
+            return awayMs == 0 ? Stream.of(last) : Stream.of(last, new Sighting(sender, viewTime + 2 * awayMs, true));
         }
     }
 
     private final Clock clock;
     private final ClusterView view;
+    private final Consumer<Sender> onNewcomer;
 
     /** The least recent first. One that is no longer expected stays while there is room, so that a long period can be learnt. */
     private final Object2ObjectLinkedOpenHashMap<Sender, Habit> habits = new Object2ObjectLinkedOpenHashMap<>();
@@ -60,7 +93,8 @@ public final class TimedProducers {
     private long admittedAtMs;
     private OptionalLong drainsSinceMs = OptionalLong.empty();
 
-    public TimedProducers(Clock clock, ClusterView view) {
+    TimedProducers(Clock clock, ClusterView view, Consumer<Sender> onNewcomer) {
+        this.onNewcomer = onNewcomer;
         this.clock = clock;
         this.view = view;
     }
@@ -71,28 +105,39 @@ public final class TimedProducers {
             return;
         }
         long producer = Sender.producerOf(number);
-        if (!noteIfKnown(streamName, producer) && unresolvedAtMs.size() < MOST_UNRESOLVED) {
+        long sequence = number == null || producer == Sender.UNNAMED ? 0 : number.sequence();
+        if (!noteIfKnown(streamName, producer, sequence) && unresolvedAtMs.size() < MOST_UNRESOLVED) {
             unresolvedAtMs.put(new Unresolved(streamName, producer), clock.steadyMs());
         }
     }
 
-    private boolean noteIfKnown(String streamName, long producer) {
+    private boolean noteIfKnown(String streamName, long producer, long sequence) {
         StreamInfo stream = view.catalog().findStream(streamName);
-        if (stream != null) {
-            long nowMs = clock.steadyMs();
-            Sender sender = new Sender(stream.id(), producer);
-            Habit habit = habits.get(sender);
-            if (habit == null && !makeRoom(nowMs)) {
-                sender = new Sender(stream.id(), Sender.UNNAMED);
-                habit = habits.get(sender);
-            }
-            if (habit == null || !habit.isExpectedAt(nowMs)) {
-                newcomers.add(sender);
-            }
-            habits.putAndMoveToLast(
-                    sender, habit == null ? new Habit(nowMs, view.time(), nowMs) : habit.andAt(nowMs, view.time()));
+        if (stream == null) {
+            return false;
         }
-        return stream != null;
+        long nowMs = clock.steadyMs();
+        Sender sender = new Sender(stream.id(), producer);
+        Habit habit = habits.getAndMoveToLast(sender);
+        if (habit == null && !makeRoom(nowMs)) {
+            sender = Sender.anyOf(stream.id());
+            habit = habits.getAndMoveToLast(sender);
+        }
+        // After a pause, the leader may have taken it to have left.
+        if (habit == null || nowMs - habit.heardAtMs > Patience.MOST_MS) {
+            newcomers.add(sender);
+            onNewcomer.accept(sender);
+        }
+        if (habit == null) {
+            habit = new Habit(nowMs, sequence);
+            habits.put(sender, habit);
+        }
+        habit.note(
+                nowMs,
+                sender.producer() == Sender.UNNAMED ? 0 : sequence,
+                view.members().size());
+        habit.viewTime = view.time();
+        return true;
     }
 
     private boolean makeRoom(long nowMs) {
@@ -105,12 +150,23 @@ public final class TimedProducers {
 
     /** For a vouch: the producers that the view does not yet list for this node. */
     List<Sender> newcomers(Member self) {
-        newcomers.removeIf(view.sendersOf(self)::contains);
+        Set<Sender> listed = view.sendersOf(self);
+        newcomers.removeIf(sender -> listed.contains(sender) || !view.catalog().isLive(sender.streamId()));
         return List.copyOf(newcomers);
     }
 
-    LongStream withUnknownStreams() {
-        return unresolvedAtMs.keySet().stream().mapToLong(Unresolved::producer);
+    /** For each tick, which may bring their streams. */
+    void resolveNames() {
+        if (hasUnknownStreams()) {
+            unresolvedAtMs
+                    .entrySet()
+                    .removeIf(each -> noteIfKnown(each.getKey().streamName, each.getKey().producer, 0)
+                            || clock.steadyMs() - each.getValue() > Ticks.SUBMIT_WITHIN_MS);
+        }
+    }
+
+    boolean hasUnknownStreams() {
+        return !unresolvedAtMs.isEmpty();
     }
 
     /** For a report. The member is this node, once it is admitted. */
@@ -119,15 +175,13 @@ public final class TimedProducers {
         if (self != null) {
             follow(self, nowMs);
         }
-        unresolvedAtMs
-                .entrySet()
-                .removeIf(each -> noteIfKnown(each.getKey().streamName, each.getKey().producer)
-                        || nowMs - each.getValue() > Ticks.SUBMIT_WITHIN_MS);
+        resolveNames();
         return Stream.concat(
                         inherited == null ? Stream.empty() : inherited.stream(),
                         habits.entrySet().stream()
                                 .filter(each -> each.getValue().isExpectedAt(nowMs))
-                                .map(each -> new Sighting(each.getKey(), each.getValue().viewTime, false)))
+                                .flatMap(each -> each.getValue().sightingsOf(each.getKey())))
+                .filter(sighting -> view.catalog().isLive(sighting.sender().streamId()))
                 .toList();
     }
 
@@ -140,7 +194,7 @@ public final class TimedProducers {
                     .map(sender -> new Sighting(sender, view.time(), true))
                     .toList();
             admittedAtMs = nowMs;
-        } else if (nowMs - admittedAtMs > REMEMBERED_MS) {
+        } else if (nowMs - admittedAtMs > Patience.SERVES_FOR_MS) {
             inherited = List.of();
         }
         drainsSinceMs = self.standing() == Member.Standing.DRAINING

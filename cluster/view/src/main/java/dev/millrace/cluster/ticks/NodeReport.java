@@ -33,12 +33,13 @@ public record NodeReport(
         Testimony testimony,
         Health health) {
 
-    /** A sender, and the time of the view at its last request. If that came to an earlier start, it is the time of this one. */
-    public record Sighting(Stranded.Sender sender, long at, boolean isInherited) {}
-
-    public List<Stranded.Sender> senders() {
-        return sightings.stream().map(Sighting::sender).distinct().toList();
-    }
+    /**
+     * A sender, and the time of the view at its last request.
+     *
+     * @param isPresumed no request came then, but only a later one elsewhere would show that the sender has left. It used an earlier start, or
+     *     takes several nodes in turn
+     */
+    public record Sighting(Stranded.Sender sender, long at, boolean isPresumed) {}
 
     /**
      * Of the streams whose clocks are in doubt.

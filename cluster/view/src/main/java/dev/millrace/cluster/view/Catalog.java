@@ -100,6 +100,11 @@ public final class Catalog {
         return named != null && named.id() == stream.id();
     }
 
+    /** The id may be one that this view has yet to hear of. */
+    public boolean isLive(int streamId) {
+        return streamId < nextStreamId() && isLive(stream(streamId));
+    }
+
     public boolean hasDroppedStream(Name name) {
         return droppedStreamsByKey.containsKey(name.key());
     }

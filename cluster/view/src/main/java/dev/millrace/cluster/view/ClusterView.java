@@ -124,16 +124,40 @@ public final class ClusterView {
         return Collections.unmodifiableSet(members.senders.getOrDefault(member.id(), Set.of()));
     }
 
-    /** Nobody can know what has been sent to a silent node. At level 7 an idle node vouches only while there is an alarm. */
+    /** Whether any member has a sender for it. */
+    public boolean isServed(int streamId) {
+        return members.senderCounts.containsKey(streamId);
+    }
+
+    /** The live streams for which the member has senders, in order of id. */
+    public List<StreamInfo> streamsServedBy(Member member) {
+        return sendersOf(member).stream()
+                .mapToInt(Stranded.Sender::streamId)
+                .distinct()
+                .sorted()
+                .filter(catalog()::isLive)
+                .mapToObj(catalog()::stream)
+                .toList();
+    }
+
+    /** Before this, a stream waits for every node. */
+    public boolean waitsOnlyForServingNodes() {
+        return follows(Edition.NINTH);
+    }
+
+    /** Whether any stream would wait for the member if it fell silent. */
+    public boolean mayHoldRows(Member member) {
+        return !waitsOnlyForServingNodes() || !sendersOf(member).isEmpty();
+    }
+
+    /** For replays. At level 7 an idle node vouched only while there was an alarm. */
     public boolean doubtsEverySilence() {
         return follows(Edition.EIGHTH) || catalog().hasAlarms();
     }
 
-    /** Whether it expects producers, or any member expects some with no name, which may turn to it unnoticed. */
-    public boolean mayBeSentRows(Member member) {
-        return doubtsEverySilence()
-                || !members.withUnnamedSenders.isEmpty()
-                || !sendersOf(member).isEmpty();
+    /** Those whose {@link Change.HoldOwed} has yet to run out, in order. */
+    public List<Integer> streamsOwedAHold() {
+        return times.owedAHold();
     }
 
     public MissedRows missedRows() {

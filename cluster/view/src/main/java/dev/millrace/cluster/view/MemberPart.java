@@ -1,14 +1,12 @@
 package dev.millrace.cluster.view;
 
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 
 /** The members, which of them vote, how each is doing, and whose rows each expects. */
 final class MemberPart implements ViewPart {
@@ -18,7 +16,9 @@ final class MemberPart implements ViewPart {
     final Map<String, Member> byAddress = new HashMap<>();
     final Map<Integer, Change.DeclaredLost> declarations = new TreeMap<>();
     final Map<Integer, Set<Stranded.Sender>> senders = new TreeMap<>();
-    final Set<Integer> withUnnamedSenders = new TreeSet<>();
+    /** By stream, how many senders all members have for it. */
+    final Map<Integer, Integer> senderCounts = new HashMap<>();
+
     List<String> voters = List.of();
     List<Integer> returning = List.of();
     List<Integer> slow = List.of();
@@ -57,25 +57,21 @@ final class MemberPart implements ViewPart {
     }
 
     private void replaceSenders(Change.StreamsServed served) {
-        List<Stranded.Sender> unnamed =
-                served.streamIds().stream().map(Stranded.Sender::anyOf).toList();
-        senders.put(served.memberId(), new LinkedHashSet<>(unnamed));
-        noteUnnamed(served.memberId(), unnamed);
+        changeSenders(new Change.SendersChanged(
+                served.memberId(),
+                served.streamIds().stream().map(Stranded.Sender::anyOf).toList(),
+                List.copyOf(senders.getOrDefault(served.memberId(), Set.of()))));
     }
 
     private void changeSenders(Change.SendersChanged changed) {
         Set<Stranded.Sender> own = senders.computeIfAbsent(changed.memberId(), id -> new LinkedHashSet<>());
-        changed.removed().forEach(own::remove);
-        own.addAll(changed.added());
-        noteUnnamed(changed.memberId(), own);
+        changed.removed().forEach(sender -> count(sender, own.remove(sender) ? -1 : 0));
+        changed.added().forEach(sender -> count(sender, own.add(sender) ? 1 : 0));
     }
 
-    private void noteUnnamed(int memberId, Collection<Stranded.Sender> own) {
-        if (own.stream().anyMatch(sender -> sender.producer() == Stranded.Sender.UNNAMED)) {
-            withUnnamedSenders.add(memberId);
-        } else {
-            withUnnamedSenders.remove(memberId);
-        }
+    private void count(Stranded.Sender sender, int step) {
+        senderCounts.merge(sender.streamId(), step, Integer::sum);
+        senderCounts.remove(sender.streamId(), 0);
     }
 
     boolean hasActiveHolder(TickBatch batch) {
@@ -105,7 +101,7 @@ final class MemberPart implements ViewPart {
         byAddress.clear();
         declarations.clear();
         senders.clear();
-        withUnnamedSenders.clear();
+        senderCounts.clear();
         voters = List.of();
         returning = List.of();
         slow = List.of();

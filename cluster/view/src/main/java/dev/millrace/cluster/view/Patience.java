@@ -20,6 +20,9 @@ public final class Patience {
      */
     public static final long STALL_MS = 450;
 
+    /** A node serves a producer for at least this long after a request, unless the producer is heard elsewhere. */
+    public static final long SERVES_FOR_MS = 5 * 60_000;
+
     /** See {@link #excuses}. */
     public static final long UNUSED_STREAMS_MS = 700;
 
@@ -36,10 +39,7 @@ public final class Patience {
                 : Math.max(LEAST_MS, Math.min(MOST_MS, rule.delayMs() / PARTS_OF_DELAY));
     }
 
-    /**
-     * Until some stream has had a record, windows have no rows to be late with. So they wait out a longer silence, such as a small node's
-     * while it takes in its queries, and need a mark only if rows turn out to have waited.
-     */
+    /** Until some stream has had a record, a short stop of the ticks, such as while small nodes take in their queries, is no stall. */
     public static boolean excuses(ClusterView view, long silenceMs) {
         return silenceMs <= UNUSED_STREAMS_MS
                 && view.follows(Edition.EIGHTH)

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.view;
 
+import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.StampSummary;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Name;
@@ -43,7 +44,9 @@ public sealed interface Submission
                 Submission.MoveNotedSink,
                 Submission.Numbered,
                 Submission.LowerFloor,
-                Submission.Consent {
+                Submission.Consent,
+                Submission.NodeHeldUp,
+                Submission.LandingLate {
     /** Changes nothing. Its receipt is a tick that was committed after it was made. */
     record Barrier() implements Submission {}
 
@@ -121,6 +124,16 @@ public sealed interface Submission
 
     /** A sign of a refusal, or of a delay that is long enough to distort windows on {@code accepted_at}. */
     record Stalled(HeldUp sign) implements Submission {}
+
+    /** From the ninth edition. Rows that this node has yet to see may be waiting for it, so it is a sign for each stream that it serves. */
+    record NodeHeldUp(int memberId, boolean isStall) implements Submission {}
+
+    /**
+     * From the ninth edition. Rows that are about to land have been held up through this span, and no mark says so.
+     *
+     * @param requests if there are any, and all were in the log by the span's end, they were only copies and nothing has waited
+     */
+    record LandingLate(int streamId, Gap waited, List<ProducerNumber> requests) implements Submission {}
 
     /** Only in logs of release 0.3.0. See {@link Lateness}. */
     record LateAsUsual(int streamId, long bands) implements Submission {}

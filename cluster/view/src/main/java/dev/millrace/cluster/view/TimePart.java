@@ -6,7 +6,9 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Each stream's watermark, holds and marks, and what has distorted the cluster's own time. */
@@ -16,6 +18,7 @@ final class TimePart implements ViewPart {
     final Map<Integer, WatermarkTrail> trails = new TreeMap<>();
     final Int2ObjectMap<Spells> spells = new Int2ObjectOpenHashMap<>();
     private final Map<Integer, Long> completeFroms = new TreeMap<>();
+    private final Set<Integer> perhapsOwed = new TreeSet<>();
     MissedRows missedRows = new MissedRows();
 
     @Nullable
@@ -60,7 +63,10 @@ final class TimePart implements ViewPart {
         changes.on(
                 Change.LatenessChanged.class,
                 changed -> spellsOf(changed.streamId()).apply(changed));
-        changes.on(Change.HoldOwed.class, owed -> spellsOf(owed.streamId()).apply(owed));
+        changes.on(Change.HoldOwed.class, owed -> {
+            spellsOf(owed.streamId()).apply(owed);
+            perhapsOwed.add(owed.streamId());
+        });
         changes.on(Change.MoveHeldBack.class, move -> spellsOf(move.streamId()).apply(move));
         changes.ignore(Change.ProducersBehind.class);
         changes.ignore(Change.StreamRecalled.class);
@@ -74,6 +80,11 @@ final class TimePart implements ViewPart {
         if (view.follows(Edition.FIFTH)) {
             lastDistortion = span;
         }
+    }
+
+    List<Integer> owedAHold() {
+        perhapsOwed.removeIf(streamId -> view.spells(streamId).heldUntil() <= view.time());
+        return List.copyOf(perhapsOwed);
     }
 
     long sealedThrough() {

@@ -6,6 +6,8 @@ import dev.millrace.records.Ack;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
 import dev.millrace.records.ProducerNumber;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -78,6 +80,7 @@ public final class ProducerTable {
     }
 
     private static final class Producer {
+        final String id;
         long lastRequestAt;
         long forgottenThrough = -1;
         long[] entries = new long[0];
@@ -88,6 +91,10 @@ public final class ProducerTable {
 
         /** Where the entry with the lowest sequence starts. */
         int first;
+
+        Producer(String id) {
+            this.id = id;
+        }
 
         /** Where the entry of this sequence starts, or {@code ABSENT}. Numbers mostly rise, so it looks from the highest. */
         int find(long sequence) {
@@ -141,6 +148,9 @@ public final class ProducerTable {
 
     /** The least recently used comes first. */
     private final Map<String, Producer> producers = new LinkedHashMap<>(16, 0.75f, true);
+
+    /** The same, by the hashes of their ids. To read this one leaves their order of use alone. */
+    private final Long2ObjectMap<Producer> byHash = new Long2ObjectOpenHashMap<>();
 
     private final Map<String, Integer> countsByUser = new HashMap<>();
 
@@ -225,6 +235,46 @@ public final class ProducerTable {
         return sequence <= producer.forgottenThrough || (at != ABSENT && producer.entries[at + ACCEPTED] > REFUSED);
     }
 
+    /**
+     * When the producer's highest request that follows no hole in its numbers was accepted, or 0. A hole does not count if a higher number was
+     * accepted before {@code holesFrom}.
+     */
+    public long unbrokenAt(long idHash, long holesFrom) {
+        Producer producer = byHash.get(idHash);
+        long unbrokenAt = 0;
+        if (producer != null) {
+            long[] entries = producer.entries;
+            int at = producer.first;
+            for (int left = entries.length; left > 0; left -= WIDTH) {
+                at = producer.before(at);
+                long acceptedAt = entries[at + ACCEPTED_AT];
+                long previous = left > WIDTH ? entries[producer.before(at) + SEQUENCE] : producer.forgottenThrough;
+                unbrokenAt = unbrokenAt == 0 ? acceptedAt : unbrokenAt;
+                if (acceptedAt > 0 && acceptedAt < holesFrom) {
+                    break;
+                }
+                unbrokenAt = previous + 1 == entries[at + SEQUENCE] ? unbrokenAt : 0;
+            }
+        }
+        return unbrokenAt;
+    }
+
+    /** {@link Long#MAX_VALUE} if the request is not in the log, and 0 if it is too old ever to enter it. */
+    public long acceptedAt(ProducerNumber number) {
+        Producer producer = byHash.get(ProducerNumber.hashOf(number.producerId()));
+        int at = producer == null ? ABSENT : producer.find(number.sequence());
+        if (producer == null || at == ABSENT) {
+            return producer != null && number.sequence() <= producer.forgottenThrough ? 0 : Long.MAX_VALUE;
+        }
+        return producer.entries[at + ACCEPTED_AT];
+    }
+
+    /** Null if no request of such a producer is remembered. */
+    public @Nullable String idWithHash(long idHash) {
+        Producer producer = byHash.get(idHash);
+        return producer == null ? null : producer.id;
+    }
+
     void rememberRecords(
             ProducerNumber number, long digest, int accepted, long time, long firstOffset, long watermark) {
         insert(producer(number, time), new long[] {number.sequence(), digest, accepted, time - 1, firstOffset, watermark
@@ -272,6 +322,7 @@ public final class ProducerTable {
     public void restore(List<Saved> all, List<LongReplies.Saved> replies) {
         longReplies.restore(replies);
         producers.clear();
+        byHash.clear();
         countsByUser.clear();
         bytes = 0;
         idle.restore(all).forEach(this::admit);
@@ -286,6 +337,7 @@ public final class ProducerTable {
                 return;
             }
             count(oldest.getKey(), -1);
+            byHash.remove(ProducerNumber.hashOf(oldest.getKey()));
             release(producer);
             producer.sqlReplies = producer.sqlReplies.stream()
                     .map(sql -> new SqlReply(sql.sequence(), LongReplies.afterRelease(sql.reply())))
@@ -305,7 +357,7 @@ public final class ProducerTable {
     }
 
     private Producer admit(Saved saved) {
-        Producer producer = new Producer();
+        Producer producer = newProducer(saved.id());
         producer.lastRequestAt = saved.lastRequestAt();
         producer.forgottenThrough = saved.forgottenThrough();
         producer.entries = saved.entries();
@@ -316,7 +368,6 @@ public final class ProducerTable {
                 .toList();
         producers.put(saved.id(), producer);
         bytes += producer.bytes();
-        count(saved.id(), 1);
         return producer;
     }
 
@@ -346,11 +397,15 @@ public final class ProducerTable {
     }
 
     private Producer producer(ProducerNumber number, long time) {
-        Producer producer = producers.computeIfAbsent(number.producerId(), id -> {
-            count(id, 1);
-            return new Producer();
-        });
+        Producer producer = producers.computeIfAbsent(number.producerId(), this::newProducer);
         producer.lastRequestAt = time;
+        return producer;
+    }
+
+    private Producer newProducer(String id) {
+        Producer producer = new Producer(id);
+        count(id, 1);
+        byHash.put(ProducerNumber.hashOf(id), producer);
         return producer;
     }
 

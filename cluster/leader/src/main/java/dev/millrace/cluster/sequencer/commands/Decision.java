@@ -34,7 +34,9 @@ public sealed interface Decision
                 Decision.ClocksSeemFast,
                 Decision.Vetted,
                 Decision.WithdrawMove,
-                Decision.CutHold {
+                Decision.CutHold,
+                Decision.StreamsHeldUp,
+                Decision.KeepingUp {
     /** Only release 0.1.0 admitted a {@code reservist}. */
     record Admit(String address, String rack, long startId, boolean reservist) implements Decision {}
 
@@ -90,6 +92,22 @@ public sealed interface Decision
 
     /** Rows of any stream may be waiting for a tick or a node that is this overdue, and perhaps for longer than a hold may last. */
     record AllHeldUp(long overdueMs, boolean pastBound) implements Decision {}
+
+    /** From the ninth edition. Rows of these streams may be waiting for a node that serves them. */
+    record StreamsHeldUp(int[] streamIds, Severity severity) implements Decision {
+        /** Each includes those before it. */
+        public enum Severity {
+            /** Watermarks wait. */
+            OVERDUE,
+            /** Windows on {@code accepted_at} are marked. */
+            STALLED,
+            /** Watermarks can wait no longer, so windows on measured time are marked. */
+            PAST_BOUND
+        }
+    }
+
+    /** From the ninth edition. The producers that these streams' holds are for are getting through, so this tick lets their watermarks run. */
+    record KeepingUp(int[] streamIds) implements Decision {}
 
     /** A stall may have begun this long before the tick, so the windows since are to stay open. */
     record Doubt(long ms) implements Decision {}

@@ -2,6 +2,7 @@ package dev.millrace.cluster.sequencer.watermarks;
 
 import dev.millrace.cluster.sequencer.clock.SteadiedClock;
 import dev.millrace.cluster.sequencer.commands.Decision;
+import dev.millrace.cluster.sequencer.commands.Decision.StreamsHeldUp.Severity;
 import dev.millrace.cluster.sequencer.commands.Proposal;
 import dev.millrace.cluster.ticks.Envelope;
 import dev.millrace.cluster.view.Change;
@@ -17,12 +18,17 @@ import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Holds;
 import dev.millrace.records.Condition;
+import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.Watermark;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Keeps the cluster's own delays from making rows late. Each sign that rows are held up stops their stream's clock until
@@ -37,16 +43,23 @@ public final class HoldRule {
     public static final long BOUND_MS = 20_000;
 
     /** How long after the last sign, and after any wait that a refusal asked for, a retry still counts. */
-    static final long GRACE_MS = 2_500;
+    public static final long GRACE_MS = 2_500;
 
     private static final long LONGEST_ASKED_WAIT_MS = 5_000;
 
     private final ClusterView view;
     private final Watermarks watermarks;
     private final Recovery recovery;
+    private final ToLongFunction<ProducerNumber> acceptedAt;
     private final Consumer<Change> make;
 
-    public HoldRule(ClusterView view, Watermarks watermarks, Consumer<Change> make) {
+    /** Of the tick that is being made. See {@link Decision.KeepingUp}. */
+    private final Set<Integer> keepingUp = new HashSet<>();
+
+    /** @param acceptedAt gives {@link Long#MAX_VALUE} for a request that is not known to be in the log */
+    public HoldRule(
+            ClusterView view, Watermarks watermarks, ToLongFunction<ProducerNumber> acceptedAt, Consumer<Change> make) {
+        this.acceptedAt = acceptedAt;
         this.watermarks = watermarks;
         recovery = watermarks.recovery();
         this.view = view;
@@ -56,17 +69,22 @@ public final class HoldRule {
     /** Comes before the tick with this time judges any row, while the view still has the time of the one before. */
     public void apply(Proposal proposal, long time) {
         boolean isThird = follows(Edition.THIRD, proposal);
+        keepingUp.clear();
         for (Decision decision : proposal.decisions()) {
             if (decision instanceof Decision.CutHold cut && isLive(cut.streamId())) {
                 cut(view.catalog().stream(cut.streamId()));
+            } else if (decision instanceof Decision.KeepingUp evidence) {
+                Arrays.stream(evidence.streamIds()).forEach(keepingUp::add);
             }
         }
-        if (Lane.WHOLE_SECONDS.epochEnd(time) > Lane.WHOLE_SECONDS.epochEnd(view.time())) {
+        if (view.waitsOnlyForServingNodes()) {
+            liveAmong(view.streamsOwedAHold().stream()).forEach(stream -> holdOn(stream, time));
+        } else if (Lane.WHOLE_SECONDS.epochEnd(time) > Lane.WHOLE_SECONDS.epochEnd(view.time())) {
             view.catalog().liveStreams().forEach(stream -> holdOn(stream, time));
         }
         for (Decision decision : proposal.decisions()) {
             if (decision instanceof Decision.AllHeldUp all) {
-                view.catalog().liveStreams().stream()
+                streamsInUse()
                         .filter(stream -> all.pastBound() || all.overdueMs() > Patience.of(stream))
                         .forEach(stream -> cover(stream, time, until(time, 0), all.pastBound(), isThird));
                 if (isThird && isStall(all)) {
@@ -74,19 +92,21 @@ public final class HoldRule {
                             && !all.pastBound()
                             && all.overdueMs() <= SPARED_AT_SEVENTH_MS
                             && view.follows(Edition.SEVENTH);
-                    view.catalog().liveStreams().stream()
+                    streamsInUse()
                             .filter(stream -> !sparesUnused || view.nextOffset(stream.id()) > 0)
                             .forEach(stream -> noteStall(stream, proposal, time, 0));
                 }
+            } else if (decision instanceof Decision.StreamsHeldUp some) {
+                liveAmong(Arrays.stream(some.streamIds()).boxed())
+                        .forEach(stream -> noteSign(stream, some.severity(), proposal, time));
             } else if (decision instanceof Decision.ClocksSeemFast fast) {
-                view.catalog().liveStreams().stream()
-                        .filter(stream -> stream.id() == fast.streamId())
+                liveAmong(Stream.of(fast.streamId()))
                         .forEach(stream -> mark(
                                 stream, view.spells(stream.id()).holds().clockAt(view.time()), until(time, 0), true));
             } else if (decision instanceof Decision.OutOfStep off
                     && off.distortsStamps()
                     && (!isThird || jumps(off, time))) {
-                view.catalog().liveStreams().forEach(stream -> markForClock(stream, time, isThird));
+                streamsInUse().forEach(stream -> markForClock(stream, time, isThird));
             }
         }
         for (Envelope envelope : proposal.envelopes()) {
@@ -100,6 +120,12 @@ public final class HoldRule {
                     cover(stream, time, until(time, stalled.sign().retryAfterMs()), false, isThird);
                     noteStall(stream, proposal, time, stalled.sign().retryAfterMs());
                 }
+            } else if (envelope.submission() instanceof Submission.NodeHeldUp sign) {
+                Severity severity = sign.isStall() ? Severity.STALLED : Severity.OVERDUE;
+                view.streamsServedBy(view.member(sign.memberId()))
+                        .forEach(stream -> noteSign(stream, severity, proposal, time));
+            } else if (envelope.submission() instanceof Submission.LandingLate rows && isLive(rows.streamId())) {
+                noteLanding(view.catalog().stream(rows.streamId()), rows, time);
             } else if (envelope.submission() instanceof Submission.LateAsUsual usual) {
                 noteLateness(usual, time);
             } else if (envelope.submission() instanceof Submission.Behind behind && isLive(behind.streamId())) {
@@ -120,7 +146,7 @@ public final class HoldRule {
                         .anyMatch(each -> each instanceof Decision.OutOfStep off && off.distortsStamps())) {
             // A lead closes no window early while the watermark is held. The voters' clocks may only seem to lag, as
             // just after a pause.
-            view.catalog().liveStreams().stream()
+            streamsInUse()
                     .filter(stream -> view.spells(stream.id()).holds().lastUntil() <= time)
                     .forEach(stream -> markForClock(stream, time, true));
         }
@@ -134,6 +160,40 @@ public final class HoldRule {
             if (decision instanceof Decision.Doubt doubt && hasUnmarkedStreamAt(time)) {
                 make.accept(new Change.Unsealed(time, Math.max(view.sealedThrough(), time - doubt.ms())));
             }
+        }
+    }
+
+    /** A stream that no node serves and no query reads has neither rows to wait for nor windows to mark. */
+    private Stream<StreamInfo> streamsInUse() {
+        return view.catalog().liveStreams().stream()
+                .filter(stream -> !view.waitsOnlyForServingNodes()
+                        || view.isServed(stream.id())
+                        || view.catalog().queriesOn(stream.id()).findAny().isPresent());
+    }
+
+    private Stream<StreamInfo> liveAmong(Stream<Integer> streamIds) {
+        return streamIds.filter(this::isLive).map(view.catalog()::stream);
+    }
+
+    private void noteSign(StreamInfo stream, Severity severity, Proposal proposal, long time) {
+        cover(stream, time, until(time, 0), severity == Severity.PAST_BOUND, true);
+        if (severity != Severity.OVERDUE) {
+            noteStall(stream, proposal, time, 0);
+        }
+    }
+
+    /** The windows that lacked the rows have closed, so only a notice reaches back to them. Those that get the rows are marked. */
+    private void noteLanding(StreamInfo stream, Submission.LandingLate rows, long time) {
+        if (!rows.requests().isEmpty()
+                && rows.requests().stream()
+                        .allMatch(number ->
+                                acceptedAt.applyAsLong(number) < rows.waited().to())) {
+            return;
+        }
+        markDelay(stream, until(time, 0));
+        long from = Math.max(rows.waited().from(), stream.createdAt());
+        if (takesRecords(stream) && from < view.sealedThrough()) {
+            make.accept(new Change.EarlierDelay(stream.id(), new Gap(from, view.sealedThrough())));
         }
     }
 
@@ -155,11 +215,19 @@ public final class HoldRule {
         watermarks
                 .sources()
                 .awaitedAt(time)
-                .forEach(stream -> cover(stream, time, Lane.WHOLE_SECONDS.epochEnd(time), false, true));
+                .forEach(stream -> waitFor(stream, time, Lane.WHOLE_SECONDS.epochEnd(time)));
         for (StreamInfo stream : recovery.awaitedAt(time)) {
-            cover(stream, time, until(time, 0), false, true);
+            waitFor(stream, time, until(time, 0));
             lengthenDelay(stream, time);
         }
+    }
+
+    /** The producer that is behind need not be among those that the leader found to be keeping up. */
+    private void waitFor(StreamInfo stream, long time, long until) {
+        if (keepingUp.remove(stream.id())) {
+            holdOn(stream, time);
+        }
+        cover(stream, time, until, false, true);
     }
 
     private void noteStall(StreamInfo stream, Proposal proposal, long time, long waitMs) {
@@ -212,7 +280,7 @@ public final class HoldRule {
     }
 
     private boolean isLive(int streamId) {
-        return view.catalog().liveStreams().stream().anyMatch(stream -> stream.id() == streamId);
+        return view.catalog().isLive(streamId);
     }
 
     /** Once a stall has been called, nothing waits for the unused streams that it spared. */
@@ -236,9 +304,7 @@ public final class HoldRule {
     }
 
     private List<StreamInfo> streamsOf(Submission.HeldUp sign) {
-        return view.catalog().liveStreams().stream()
-                .filter(stream -> sign.streamId() == null || sign.streamId() == stream.id())
-                .toList();
+        return (sign.streamId() == null ? streamsInUse() : liveAmong(Stream.of(sign.streamId()))).toList();
     }
 
     /** When the retries that a sign at this time calls for have landed. */
@@ -314,7 +380,7 @@ public final class HoldRule {
         boolean isCut = holding && spells.isHoldCut() && until > spells.heldUntil();
         if (until > spells.heldUntil() && (holding ? before - from <= BOUND_MS && !isCut : !marking)) {
             long step = view.follows(Edition.EIGHTH) ? Math.min(until, Lane.WHOLE_SECONDS.epochEnd(time)) : until;
-            if (step > holds.lastUntil()) {
+            if (step > holds.lastUntil() && !keepingUp.contains(stream.id())) {
                 make.accept(new Change.WatermarkHeld(stream.id(), new Holds.Hold(from, step)));
             }
             if (step < until) {
@@ -333,7 +399,7 @@ public final class HoldRule {
     private void holdOn(StreamInfo stream, long time) {
         Spells spells = view.spells(stream.id());
         long step = Math.min(spells.heldUntil(), Lane.WHOLE_SECONDS.epochEnd(time));
-        if (step > spells.holds().lastUntil()) {
+        if (step > spells.holds().lastUntil() && !keepingUp.contains(stream.id())) {
             make.accept(new Change.WatermarkHeld(
                     stream.id(), new Holds.Hold(spells.holds().clockAt(view.time()), step)));
         }

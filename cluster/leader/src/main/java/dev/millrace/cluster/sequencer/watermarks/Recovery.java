@@ -9,6 +9,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 /** Each stream's last stall, and whether its backlog may still be landing. It has nothing from before the seventh edition. */
 public final class Recovery {
     public record Saved(List<Stall> stalls, List<SteadyProducers.Saved> producers) {}
+
+    /** When a request was accepted, and its median stamp. */
+    public record OnTime(long at, long stamp) {}
 
     /** Marks that outlast their stall by more than this are explained in the status. */
     private static final long LONG_MARK_MS = 60_000;
@@ -58,6 +62,12 @@ public final class Recovery {
         } else {
             producers.late(streamId, sender, isAddress, median, wasDelayed(streamId, median, time), time);
         }
+    }
+
+    /** The producer's last request that was on time, if that was lately and it has not fallen behind since. */
+    public Optional<OnTime> lastOnTime(int streamId, long sender) {
+        return Optional.ofNullable(producers.keepingUp(streamId, sender))
+                .map(producer -> new OnTime(producer.onTimeAt(), producer.stamp()));
     }
 
     /** For a producer that says it has nothing more to send. */

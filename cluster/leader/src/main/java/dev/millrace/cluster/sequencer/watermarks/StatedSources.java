@@ -12,6 +12,7 @@ import dev.millrace.records.Watermark;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -129,6 +130,19 @@ public final class StatedSources {
     long leastThrough(int streamId) {
         OfStream stream = streams.get(streamId);
         return stream == null || stream.byProgress.isEmpty() ? Long.MAX_VALUE : stream.byProgress.first().through;
+    }
+
+    /** By the hash of the producer's id, when each of the stream's sources last stated a later time. */
+    public Map<Long, Long> movedAtByProducer(int streamId) {
+        OfStream stream = streams.get(streamId);
+        Map<Long, Long> movedAt = new HashMap<>();
+        if (stream != null) {
+            stream.byName
+                    .values()
+                    .forEach(source ->
+                            movedAt.merge(ProducerNumber.hashOf(source.producerId), source.movedAt, Math::min));
+        }
+        return movedAt;
     }
 
     /** The streams whose watermarks follow the clock, and would by this time have passed a source. */

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Knows whom a stream must wait for after a stall.
@@ -179,6 +180,16 @@ final class SteadyProducers {
             }
         }
         streams.values().removeIf(stream -> stream.present.isEmpty() && stream.awaited.isEmpty());
+    }
+
+    /** Null unless it has lately been on time, and is not behind since. */
+    @Nullable
+    Producer keepingUp(int streamId, long id) {
+        OfStream stream = streams.get(streamId);
+        Awaited awaited = stream == null ? null : stream.awaited.get(id);
+        return awaited != null && awaited.behindSince == 0
+                ? awaited.producer
+                : stream == null ? null : stream.present.get(id);
     }
 
     int awaitedCount(int streamId) {

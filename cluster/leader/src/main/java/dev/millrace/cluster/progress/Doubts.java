@@ -1,23 +1,22 @@
-package dev.millrace.cluster.control;
+package dev.millrace.cluster.progress;
 
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.sequencer.commands.Decision;
+import dev.millrace.cluster.sequencer.commands.Decision.StreamsHeldUp.Severity;
 import dev.millrace.cluster.ticks.Vouch;
-import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
-import dev.millrace.cluster.view.Patience;
-import dev.millrace.cluster.view.Stranded.Sender;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * It takes half a second to tell a stall from a hiccup. Meanwhile windows must stay open, or they could not be marked. So the leader keeps
- * how far each node is known to have held up no rows, and a tick closes windows only through the earliest.
+ * how far each node that serves a stream is known to have held up no rows, and a tick closes windows only through the earliest.
  *
  * <p>Only the node itself can vouch for that, since a request may lie unread in its socket.
  */
@@ -26,10 +25,10 @@ final class Doubts {
     private static final long LEEWAY_MS = 70;
 
     /** The node has then stood still for longer than results may take. */
-    private static final long STALLED_MS = 350;
+    static final long STALLED_MS = 350;
 
     /** By now a stall has been called one. */
-    private static final long LONGEST_MS = Patience.UNUSED_STREAMS_MS + 100;
+    private static final long LONGEST_MS = 800;
     /** By now the node's reports have been missed, however many nodes there are. */
     private static final long KEPT_MS = 1500;
     /** After an election hundreds may be silent, and calling them all would keep the leader from its ticks. */
@@ -62,10 +61,6 @@ final class Doubts {
 
     /** By member id. */
     private final Map<Integer, Word> words = new TreeMap<>();
-    /** These go in the next tick, so that the next leader knows of them. */
-    private final Map<Integer, List<Sender>> unrecorded = new TreeMap<>();
-
-    private boolean isNewLeader;
 
     Doubts(Clock clock, ClusterView view, Predicate<String> refusesConnections) {
         this.clock = clock;
@@ -74,45 +69,34 @@ final class Doubts {
     }
 
     void onLeaderChanged() {
-        isNewLeader = true;
         words.clear();
-        unrecorded.clear();
     }
 
     void onVouch(Vouch vouch) {
         long nowMs = clock.steadyMs();
-        if (vouch.memberId() < view.members().size()) {
-            boolean hasRequests =
-                    vouch.waiting().length > 0 || !vouch.newcomers().isEmpty();
-            if (!vouch.newcomers().isEmpty()) {
-                unrecorded.put(vouch.memberId(), vouch.newcomers());
+        boolean hasRequests = vouch.overdueMs() > 0 || !vouch.newcomers().isEmpty();
+        words.put(vouch.memberId(), new Word(nowMs, nowMs - vouch.overdueMs(), hasRequests, false));
+    }
+
+    /** For a new leader. The last one may itself be the node that has stalled. */
+    void presumeSilentFor(long silenceMs) {
+        long nowMs = clock.steadyMs();
+        for (Member member : view.members()) {
+            if (member.up()) {
+                words.putIfAbsent(member.id(), new Word(nowMs, nowMs - silenceMs, false, true));
             }
-            words.put(vouch.memberId(), new Word(nowMs, nowMs - vouch.overdueMs(), hasRequests, false));
         }
     }
 
-    /** For each proposal. The previous tick's time is 0 if there was none. */
-    void review(long previousTime, long time, Consumer<Decision> decide) {
+    /** For each proposal. */
+    void review(Signs signs, Consumer<Decision> decide) {
         long nowMs = clock.steadyMs();
-        if (isNewLeader && previousTime > 0) {
-            presume(nowMs, nowMs - (time - previousTime));
+        words.entrySet().removeIf(each -> !matters(view.member(each.getKey()), each.getValue()));
+        for (int memberId : stalledAt(nowMs)) {
+            words.remove(memberId);
+            signs.add(view.member(memberId), Severity.STALLED);
         }
-        isNewLeader = false;
-        unrecorded.forEach(
-                (id, senders) -> decide.accept(new Decision.Make(new Change.SendersChanged(id, senders, List.of()))));
-        unrecorded.clear();
-        words.keySet()
-                .removeIf(id -> view.member(id).isReserve() || view.member(id).isLost());
-        words.forEach((id, word) -> {
-            if (!word.hasRequestsWaiting && !view.mayBeSentRows(view.member(id))) {
-                word.throughMs = nowMs;
-            }
-        });
-        boolean anyHasStalled = words.values().removeIf(word -> hasStalled(word, nowMs));
-        if (words.keySet().removeAll(endedAt(nowMs)) || anyHasStalled) {
-            decide.accept(new Decision.AllHeldUp(SilenceWatch.LONG_STALL, false));
-        }
-        // Such a member may be idle, or only finding its way to this leader. Its reports, or their absence, tell from
+        // Such a member may only be finding its way to this leader. Its reports, or their absence, tell from
         // now on.
         words.values()
                 .removeIf(word -> nowMs - word.heardAtMs > (word.isPresumed && !isClear(word) ? LONGEST_MS : KEPT_MS));
@@ -127,35 +111,28 @@ final class Doubts {
     /** Whether the member is known to have stalled no rows so far. */
     boolean isClear(Member member) {
         Word word = words.get(member.id());
-        return word == null ? !view.mayBeSentRows(member) : isClear(word);
+        return word == null ? !view.mayHoldRows(member) : isClear(word);
     }
 
     private boolean isClear(Word word) {
         return clock.steadyMs() - word.throughMs <= STALLED_MS;
     }
 
-    private boolean hasStalled(Word word, long nowMs) {
-        long silenceMs = word.silenceMsAt(nowMs);
-        return !word.isPresumed && silenceMs > STALLED_MS && !Patience.excuses(view, silenceMs);
+    private boolean matters(Member member, Word word) {
+        return !member.isReserve() && !member.isLost() && (word.hasRequestsWaiting || view.mayHoldRows(member));
     }
 
     /** A process that has ended is not back in time, so there is nothing to wait for. */
-    private List<Integer> endedAt(long nowMs) {
-        return words.entrySet().stream()
+    private List<Integer> stalledAt(long nowMs) {
+        Stream<Integer> silent = words.entrySet().stream()
+                .filter(each -> !each.getValue().isPresumed && each.getValue().silenceMsAt(nowMs) > STALLED_MS)
+                .map(Map.Entry::getKey);
+        Stream<Integer> ended = words.entrySet().stream()
                 .filter(each -> each.getValue().silenceMsAt(nowMs) > LEEWAY_MS)
                 .sorted(Comparator.comparingLong(each -> each.getValue().throughMs))
                 .limit(MOST_PROBED)
                 .map(Map.Entry::getKey)
-                .filter(id -> refusesConnections.test(view.member(id).address()))
-                .toList();
-    }
-
-    /** The last leader may itself be the node that has stalled. */
-    private void presume(long nowMs, long throughMs) {
-        for (Member member : view.members()) {
-            if (member.up()) {
-                words.putIfAbsent(member.id(), new Word(nowMs, throughMs, false, true));
-            }
-        }
+                .filter(id -> refusesConnections.test(view.member(id).address()));
+        return Stream.concat(silent, ended).toList();
     }
 }

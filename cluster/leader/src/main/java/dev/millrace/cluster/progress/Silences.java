@@ -1,0 +1,211 @@
+package dev.millrace.cluster.progress;
+
+import dev.millrace.cluster.runtime.Clock;
+import dev.millrace.cluster.runtime.Messenger;
+import dev.millrace.cluster.sequencer.commands.Decision;
+import dev.millrace.cluster.sequencer.commands.Decision.StreamsHeldUp.Severity;
+import dev.millrace.cluster.sequencer.watermarks.HoldRule;
+import dev.millrace.cluster.ticks.NodeReport;
+import dev.millrace.cluster.ticks.Ticks;
+import dev.millrace.cluster.ticks.Vouch;
+import dev.millrace.cluster.view.Absence;
+import dev.millrace.cluster.view.Change;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Member;
+import dev.millrace.cluster.view.Patience;
+import dev.millrace.cluster.view.Stranded;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** Watches for the delays that a node cannot report as signs: it has fallen silent, or only its reports get through. */
+final class Silences {
+    /** A report may be this late before its absence alone is a stall. */
+    private static final long LATE_REPORT_MS = 200;
+
+    enum State {
+        HEARD,
+        /** Its report is overdue. The streams that it serves wait. */
+        SILENT,
+        /** The wait has run out, and those streams are marked instead. The view says so, so that the next leader does not wait again. */
+        AWAY
+    }
+
+    private record Untold(long forMs, long reportedAtMs) {}
+
+    private final Clock clock;
+    private final Messenger messenger;
+    private final ClusterView view;
+    private final Serving serving;
+    private final Doubts doubts;
+
+    /** By member id, when it last reported to this leader. A start counts only once it has a view, and so can tell of its own delays. */
+    private final Map<Integer, Long> reportedAtMs = new HashMap<>();
+
+    /** By member id, when this leader first listened for it. */
+    private final Map<Integer, Long> awaitedFromMs = new HashMap<>();
+
+    /** By member id, when it last had rows whose stream it could not name. */
+    private final Map<Integer, Long> hadUnknownRowsAtMs = new HashMap<>();
+
+    /** By address, the nodes whose last reports told of rows that are held up. Some may be no members yet. */
+    private final Map<String, Untold> untold = new TreeMap<>();
+
+    private long lookedAt;
+    private long reportPeriodMs;
+
+    Silences(Clock clock, Messenger messenger, ClusterView view, Serving serving, Doubts doubts) {
+        this.clock = clock;
+        this.messenger = messenger;
+        this.view = view;
+        this.serving = serving;
+        this.doubts = doubts;
+    }
+
+    void onLeaderChanged() {
+        reportedAtMs.clear();
+        awaitedFromMs.clear();
+        untold.clear();
+    }
+
+    void onVouch(Vouch vouch) {
+        if (vouch.waiting().length > 0) {
+            hadUnknownRowsAtMs.put(vouch.memberId(), clock.steadyMs());
+        }
+    }
+
+    void onReport(NodeReport report) {
+        Member member = view.member(report.address());
+        if (member != null && member.startId() == report.startId() && report.admitted()) {
+            reportedAtMs.put(member.id(), clock.steadyMs());
+        }
+        if (report.untoldMs() > 0) {
+            untold.put(report.address(), new Untold(report.untoldMs(), clock.steadyMs()));
+        } else {
+            untold.remove(report.address());
+        }
+    }
+
+    /** For each proposal. */
+    void review(long time, Signs signs, Consumer<Decision> decide) {
+        if (time - lookedAt < Progress.LOOK_GAP_MS) {
+            return;
+        }
+        lookedAt = time;
+        reportPeriodMs = view.topology().reportPeriodMs();
+        reviewUntold(signs);
+        List<Absence> absences = new ArrayList<>();
+        List<Stranded> stranded = new ArrayList<>();
+        for (Member member : view.members()) {
+            awaitedFromMs.putIfAbsent(member.id(), clock.steadyMs());
+            State state = stateOf(member);
+            Absence before = view.absence(member);
+            if (state != State.HEARD && !view.sendersOf(member).isEmpty()) {
+                serving.reviewSilent(member, time - silenceMs(member), mayHaveRequests(member));
+            }
+            boolean isAwaited = !member.isLost() && (before != null ? !before.ended() : !isGone(member));
+            if (state == State.SILENT && isAwaited) {
+                signs.addOverdue(
+                        member, hasStalled(member) ? Math.max(Signs.STALL_MS, overdueMs(member)) : overdueMs(member));
+            } else if ((state == State.AWAY) != (before != null) && isAwaited) {
+                // The wait has just run out, or the rows that waited all this time are about to land.
+                signs.add(member, Severity.PAST_BOUND);
+            }
+            if (state == State.AWAY) {
+                absences.add(before != null ? before : new Absence(member.id(), member.incarnation(), isGone(member)));
+                Stranded rows = strandedBy(member, before == null && isAwaited, time);
+                if (!rows.isOverAt(time) && !view.isDeclaredLost(member)) {
+                    stranded.add(rows);
+                }
+            }
+        }
+        if (!absences.equals(view.absences())) {
+            decide.accept(new Decision.Make(new Change.AbsencesChanged(absences)));
+        }
+        if (!stranded.equals(view.stranded())) {
+            decide.accept(new Decision.Make(new Change.StrandedChanged(stranded)));
+        }
+    }
+
+    State stateOf(Member member) {
+        boolean isOverdue = overdueMs(member) > Patience.LEAST_MS;
+        if (member.isReserve()) {
+            return State.HEARD;
+        } else if (view.absence(member) != null) {
+            return isOverdue || !reportedAtMs.containsKey(member.id()) ? State.AWAY : State.HEARD;
+        } else if (silenceMs(member) > HoldRule.BOUND_MS + Patience.MOST_MS) {
+            return State.AWAY;
+        }
+        return isOverdue ? State.SILENT : State.HEARD;
+    }
+
+    long silenceMs(Member member) {
+        long nowMs = clock.steadyMs();
+        return nowMs - reportedAtMs.getOrDefault(member.id(), awaitedFromMs.getOrDefault(member.id(), nowMs));
+    }
+
+    private long overdueMs(Member member) {
+        return silenceMs(member) - reportPeriodMs;
+    }
+
+    /**
+     * A report may be due 250 ms after the last, so it alone would take a much shorter pause for a stall. Any other message shows that the node
+     * ran since, and {@link Doubts} may know that no rows wait for it.
+     */
+    private boolean hasStalled(Member member) {
+        return overdueMs(member) > LATE_REPORT_MS
+                && messenger.silenceMs(member.address()) > Doubts.STALLED_MS
+                && !doubts.isClear(member);
+    }
+
+    private boolean mayHaveRequests(Member silent) {
+        return !hasEnded(silent) && silenceMs(silent) <= Patience.SERVES_FOR_MS;
+    }
+
+    /** A firewall can refuse connections too. By now a node that runs behind one has answered every request that it held. */
+    private boolean hasEnded(Member silent) {
+        return silenceMs(silent) > Ticks.SUBMIT_WITHIN_MS && messenger.isRefusedBy(silent.address());
+    }
+
+    /** Even a stream that waits for every node need not wait for this one. */
+    private boolean isGone(Member silent) {
+        return view.sendersOf(silent).isEmpty() && hasEnded(silent);
+    }
+
+    private Stranded strandedBy(Member away, boolean isNew, long time) {
+        long anyStreamUntil = view.waitsOnlyForServingNodes() || hasEnded(away)
+                ? 0
+                : view.stranded().stream()
+                        .filter(each -> each.memberId() == away.id())
+                        .mapToLong(Stranded::anyStreamUntil)
+                        .reduce(isNew ? time + Patience.SERVES_FOR_MS : 0, Math::max);
+        return new Stranded(away.id(), anyStreamUntil, List.copyOf(view.sendersOf(away)));
+    }
+
+    /** The rows are taken to be waiting until the next report says otherwise, or is overdue. */
+    private void reviewUntold(Signs signs) {
+        long nowMs = clock.steadyMs();
+        untold.values().removeIf(rows -> nowMs - rows.reportedAtMs > reportPeriodMs + Patience.MOST_MS);
+        untold.forEach((address, rows) -> {
+            long overdueMs = rows.forMs + nowMs - rows.reportedAtMs;
+            Member member = view.member(address);
+            if (member != null && knowsStreamsOf(member, rows)) {
+                signs.addOverdue(member, overdueMs);
+            } else {
+                signs.addForUnknown(overdueMs);
+            }
+        });
+    }
+
+    /** Its view may be too old to have the stream, or may have one of that name which has been dropped since. */
+    private boolean knowsStreamsOf(Member member, Untold rows) {
+        Long unknownAtMs = hadUnknownRowsAtMs.get(member.id());
+        return Long.valueOf(rows.reportedAtMs).equals(reportedAtMs.get(member.id()))
+                && (unknownAtMs == null || rows.reportedAtMs - unknownAtMs > Patience.MOST_MS)
+                && view.sendersOf(member).stream()
+                        .allMatch(sender -> view.catalog().isLive(sender.streamId()));
+    }
+}

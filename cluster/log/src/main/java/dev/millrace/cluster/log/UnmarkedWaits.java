@@ -1,0 +1,119 @@
+package dev.millrace.cluster.log;
+
+import dev.millrace.cluster.runtime.Clock;
+import dev.millrace.cluster.ticks.Ticks;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Outcome;
+import dev.millrace.cluster.view.Patience;
+import dev.millrace.cluster.view.Submission;
+import dev.millrace.engine.time.Gap;
+import dev.millrace.records.ProducerNumber;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The waits that this node learns of too late for a mark: a request lay unread here while nobody waited for this node, or its sender says that
+ * it is old. Each is told in a notice, unless the log already has one for it.
+ */
+final class UnmarkedWaits {
+    private static final int MOST_NUMBERS = 4096;
+
+    /** With no numbers, it cannot turn out to have been only of copies. */
+    private record Wait(Gap span, Set<ProducerNumber> numbers) {
+        Wait joinedWith(Wait other) {
+            if (numbers.isEmpty() || other.numbers.isEmpty() || numbers.size() + other.numbers.size() > MOST_NUMBERS) {
+                numbers.clear();
+            } else {
+                numbers.addAll(other.numbers);
+            }
+            return new Wait(span.joinedWith(other.span), numbers);
+        }
+    }
+
+    private final Clock clock;
+    private final Ticks ticks;
+
+    /** By stream. */
+    private final Map<Integer, Wait> untold = new TreeMap<>();
+
+    private final Set<Integer> beingTold = new HashSet<>();
+
+    /** The last stretch in which this node read no requests, on the steady clock. */
+    private Gap unread = new Gap(Long.MIN_VALUE, Long.MIN_VALUE);
+
+    /** What the log's time is ahead of the steady clock. */
+    private long toLogTime;
+
+    UnmarkedWaits(Clock clock, Ticks ticks) {
+        this.clock = clock;
+        this.ticks = ticks;
+    }
+
+    /** Call it often, but not just after a pause, when the newest tick may have waited in a socket. */
+    void noteTime() {
+        if (ticks.silenceMs() <= Patience.LEAST_MS) {
+            toLogTime = ticks.view().time() - clock.steadyMs();
+        }
+    }
+
+    /** The node may have read no request from then until now. */
+    void noteUnreadFrom(long fromMs) {
+        long nowMs = clock.steadyMs();
+        if (nowMs - fromMs > Patience.STALL_MS) {
+            unread = new Gap(earliestSendingOf(fromMs), nowMs);
+        }
+    }
+
+    /** It takes a moment to read all the sockets after a stall. */
+    long earliestSendingOf(long arrivalMs) {
+        return arrivalMs <= unread.to() + Patience.STALL_MS ? Math.min(arrivalMs, unread.from()) : arrivalMs;
+    }
+
+    /** Rows of the stream have waited from then until now. */
+    void add(int streamId, @Nullable ProducerNumber number, long fromMs) {
+        Set<ProducerNumber> numbers = new LinkedHashSet<>();
+        if (number != null && number.goesByNumber()) {
+            numbers.add(new ProducerNumber(number.producerId(), number.sequence()));
+        }
+        untold.merge(
+                streamId,
+                new Wait(new Gap(fromMs + toLogTime, clock.steadyMs() + toLogTime), numbers),
+                Wait::joinedWith);
+    }
+
+    /** It goes ahead of the rows. What a node has to tell while it is cut off is sent again until it is back. */
+    void tell() {
+        if (untold.isEmpty() || ticks.self() == null) {
+            return;
+        }
+        for (int streamId : List.copyOf(untold.keySet())) {
+            Wait wait = beingTold.contains(streamId) ? null : untold.remove(streamId);
+            if (wait != null) {
+                tell(streamId, wait);
+            }
+        }
+    }
+
+    private void tell(int streamId, Wait wait) {
+        ClusterView view = ticks.view();
+        Gap waited = wait.span;
+        long overdueAt = waited.from() + Patience.STALL_MS;
+        if (view.waitsOnlyForServingNodes()
+                && overdueAt < clock.steadyMs() + toLogTime
+                && view.shortfalls().delays().getOrDefault(streamId, List.of()).stream()
+                        .noneMatch(told -> told.from() <= overdueAt && waited.to() < told.to())) {
+            beingTold.add(streamId);
+            ticks.submit(new Submission.LandingLate(streamId, waited, List.copyOf(wait.numbers)), outcome -> {
+                beingTold.remove(streamId);
+                if (outcome instanceof Outcome.Unknown) {
+                    untold.merge(streamId, wait, Wait::joinedWith);
+                }
+            });
+        }
+    }
+}

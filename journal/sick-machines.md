@@ -1,0 +1,51 @@
+# One sick machine: whom a stream waits for, and when the wait ends
+
+Release 0.5.0 held every stream for every silent node, for a fixed time ([B10](bugs/b10-idle-node-blinds-alarms.md)). A killed leader cost results on measured time 7 s, and a frozen follower 23 s and then five minutes of marks.
+Both waits were guesses that stood in for two questions. Whose rows can this node be holding? Have those producers got through since?
+
+## Whose rows
+
+The view already listed each member's producers, but only to choose what stayed marked after five minutes. From level 9 that list decides everything: who vouches, whose silence keeps windows open, and which streams a silence holds and marks.
+
+- A node vouches for a new producer at once, on the same way up as its batch. So the list has it no later than the tick that acknowledges it.
+- A refusal before the body is read now carries the producer's number. Without that, one 429 would have listed an unnamed producer, which can never be seen to leave.
+- A producer leaves a healthy node's list when another node has had a request from it over a second later. A sooner one may be a hedged copy.
+- A stop of the ticks concerns every producer, also one that has yet to be seen. It makes changes for the streams that are served or have a query, and none for the others. One change for all streams would have needed a second clock in every shard.
+
+A request at a node outside the list is told by that node (`UnmarkedWaits`), ahead of its rows. The first version told it when the reply was known, so as to leave out duplicates, but a crash between the two would have left it untold.
+It now sends the requests' numbers, and the voters drop the notice if all were already in the log. Otherwise each frozen node would wake to a socket full of hedged copies, and put a notice over its whole absence.
+
+## Have they got through
+
+A prototype ended the wait for good once each producer had been seen at another node. It failed one seed in 40. That rule is unsound in three ways.
+
+| Case | What goes wrong | Now |
+|---|---|---|
+| Several requests in flight, or a balancer | Number 7 lies at the frozen node while 8 is heard elsewhere | A hole in the numbers is no evidence |
+| A balancer, one request at a time | 7 is heard elsewhere, and then 8 goes to the frozen node | Evidence lasts only for the stream's patience. A producer that took nodes in turn stays listed until it has stayed away for twice as long as it used to |
+| A producer turns to a node that is already silent | Nothing was ever known of it there | The node does not serve it, so it gets the notice. This is the narrowing of P23 |
+
+So evidence does not end a hold. The hold stays owed, exactly as before, and the leader excuses it tick by tick (`Waits`). A leader that knows nothing excuses nothing.
+
+**Why that is sound.** Let P be the stream's patience. A row is on time if it is sent with 2P to spare, or 0.35 s where that is more. The watermark runs at time t only if each awaited producer has a request r that was accepted after t - P, with every lower number in the log.
+Numbers rise, so any row that is not in the log was sent after r was. If r took a healthy request's time, that row was sent after about t - P, and still has most of P to spare. If r was slow, or is part of a backlog, its stamps show it:
+they must be P ahead of the watermark too. Either way no row of an awaited producer is late at t. When the evidence lapses, the next tick holds. The argument never asks where a request lies, so it also covers a refusal, a slow forward and a stop of the ticks.
+
+It assumes that a producer sends its rows roughly in order of their stamps, as the wait for backlogs does. One that does not, or whose numbers have gaps, has no evidence and gets the plain hold. So does one with no id.
+
+The evidence is read from what the voters keep anyway: the last 64 numbers of each producer, and its last median stamp. The first plan had the leader listen to requests while a node was in doubt. In a large fleet that is always, so it would have
+been on the hot path, and a new leader would have begun with nothing. The only addition is an index of producers by the hash of their ids.
+
+## What was not done
+
+| Option | Why not |
+|---|---|
+| Judge by stamps alone, so that a producer that sends once a second never causes a hold | A gateway's next request may have older rows than the median of its last |
+| End a hold between whole seconds | Its end must be the end of an epoch in every lane. A hold that spans no whole second delays no window of whole seconds, and one that spans one costs 1 s |
+| Keep windows open for each stream apart | A shard's epoch has all its streams. So a serving node's pause still delays other streams' windows once, by up to 0.35 s, and marks none |
+| Spare windows on `accepted_at` when producers fail over | Their rows did arrive late. The mark lasts about 3 s, where it lasted as long as the node was away |
+
+## What went
+
+`UnheldSilences`, the wait for a port that opens again, the five minutes of marks on every stream, the separate wait before any stream has had a record, and the vouching of idle nodes. At level 8, until the upgrade is finalized, the leader
+sends the same signs for all streams, and waits for a node that serves nobody until it refuses connections.
