@@ -151,7 +151,7 @@ class Silent:
 
 @dataclass(frozen=True)
 class OnWindows:
-    """Raises and clears on each second's sum. Missing rows cannot explain either, but rows from before the window can."""
+    """Raises and clears on each second's sum. Missing rows cannot explain either, even in a partial window, but rows from before the window can."""
 
     key = "small"
     size = 1000
@@ -171,7 +171,7 @@ class OnWindows:
         raised = defaultdict(bool)
         for end, groups in readings.items():
             start = end - self.size
-            for key in sorted(groups) if start >= starts_at and not witness.began_in_gap(start, end) else ():
+            for key in sorted(groups) if not witness.began_in_gap(start, end) else ():
                 total = math.fsum(groups[key])
                 if total < -1000 if raised[key] else total > 1000:
                     raised[key] = not raised[key]

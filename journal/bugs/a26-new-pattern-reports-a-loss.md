@@ -24,3 +24,6 @@ The query sees the same records in both.
 | `lost` lines for one `WITHIN` after each first reading | Every new meter would hold back the alarms above for as long |
 
 **Tests.** `OwnStartMarksTest.aPatternOverANewQueryReportsNoLoss`. The two after it are those two runs, and the second is expected to fail.
+
+**Settled in 0.6.0.** [Weak marks](../weak-marks.md) now tell these from a stall's, so they hold no alarm back. The notice stays, by the proof above: it says that a match may be missing, and one may be.
+The manual states that as a limit, and the second test now asserts the notice.

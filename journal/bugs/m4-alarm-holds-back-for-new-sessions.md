@@ -27,3 +27,5 @@ and the layers above take that for a real gap. If the stream had no record befor
 **Cost.** An alarm on too few sessions may raise in their first gap, with the mark. An empty window there has no line, like an empty partial one.
 
 **Tests.** `WhereFeaturesMeetTest.anAlarmDoesNotHoldBackForNewSessionsBesideItsKeys` and the one after it, and the first three of `OwnStartMarksTest`. The second of those is expected to fail.
+
+**Fixed in 0.6.0** by that third kind: [a weak mark](../weak-marks.md). The second test now passes.

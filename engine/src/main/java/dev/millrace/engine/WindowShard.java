@@ -81,6 +81,12 @@ public interface WindowShard {
      */
     void doubtStart(long queryId, long before);
 
+    /**
+     * The alarm, which has just been added, judges no partial window that ends by this. Nobody would be given its changes, or the rows of the results
+     * that it reads may be wrong in any way and not just too few. No checkpoint keeps this.
+     */
+    void skipPartialWindows(long queryId, long through);
+
     /** Marks the stream's windows on {@code accepted_at} that overlap the span, and holds no alarm back. It comes as a {@link #gap} does. */
     void markDelay(int streamId, Gap span);
 
@@ -112,6 +118,15 @@ public interface WindowShard {
 
     /** As {@link #markOpenWindows}, for rows that may be lost to those windows. Each of those windows gives a result, even with no rows. */
     void markOpenWindowsLost(int streamId, long time, long startsBefore);
+
+    /**
+     * As {@link #markOpenWindows}, with a {@linkplain dev.millrace.engine.time.WeakMarks weak mark}. In a stream of results, each of those windows
+     * gives a result, even with no rows.
+     */
+    void doubtOpenWindows(int streamId, long time, long startsBefore);
+
+    /** Gives a weak mark to the stream's windows on {@code accepted_at} that hold this instant. It comes as a {@link #gap} does. */
+    void doubtArrivals(int streamId, long time);
 
     /**
      * Through this spell the stream's rows were held up, and no clock waited for them. The changes that alarms with timers give

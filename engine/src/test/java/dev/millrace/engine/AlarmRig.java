@@ -152,6 +152,13 @@ final class AlarmRig {
         return this;
     }
 
+    /** Gives a weak mark to the windows that hold this instant. */
+    AlarmRig doubt(long time) {
+        shard.doubtArrivals(0, START + time);
+        shard.doubtOpenWindows(0, START + time, START + time + 1);
+        return this;
+    }
+
     AlarmRig delay(long from, long to) {
         shard.markDelay(0, new Gap(START + from, START + to));
         return this;

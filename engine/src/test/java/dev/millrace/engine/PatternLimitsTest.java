@@ -120,11 +120,11 @@ class PatternLimitsTest {
         shard.markDelay(0, new Gap(START + 250, START + 350));
         time += STEP_MS;
 
-        assertThat(send(1, 1, row -> 2).noteOf(0)).isEqualTo(new WindowNote(START + 400, START + 600, true));
+        assertThat(send(1, 1, row -> 2).noteOf(0)).isEqualTo(new WindowNote(START + 400, START + 600, true, true));
         assertThat(send(2, 1, row -> row + 1).noteOf(0)).isNull();
         ResultBlock lost = shard.advanceTo(START + 2000);
         assertThat(lost.rowCounts()).containsExactly(0);
-        assertThat(lost.noteOf(0)).isEqualTo(new WindowNote(START + 800, START + 1000, true));
+        assertThat(lost.noteOf(0)).isEqualTo(new WindowNote(START + 800, START + 1000, true, true));
     }
 
     private void add(List<String> clauses) {

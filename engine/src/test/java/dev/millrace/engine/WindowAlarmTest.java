@@ -8,11 +8,13 @@ import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.window.WindowLimits;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What an alarm makes of windows that have a gap, or no rows. */
 class WindowAlarmTest {
@@ -283,8 +285,9 @@ class WindowAlarmTest {
                 .restartAt(10_000)
                 .advanceTo(20_000);
         assertThat(rig.lost())
-                .containsExactlyElementsOf(
-                        Stream.of(1, 2, 9, 10, 11).map(WindowAlarmTest::second).toList());
+                .containsExactlyElementsOf(Stream.of(0, 1, 2, 9, 10, 11)
+                        .map(WindowAlarmTest::second)
+                        .toList());
         assertThat(rig.shard().nextWindowEnd()).isEqualTo(Long.MAX_VALUE);
     }
 
@@ -350,9 +353,11 @@ class WindowAlarmTest {
             COUNT(DISTINCT v) > 0 AND MAX(v) > 0                => 2000
             COUNT(*) > 5 OR MAX(v) > 0                          =>
             SUM(v) > 0                                          =>
-            COALESCE(SUM(v), 0) > 0                             =>
+            COALESCE(SUM(v), 0) > 0                             => 2000
+            SUM(v) IS NOT NULL AND k = 1                        => 2000
+            SUM(v) > 0 AND EXTRACT(SECOND FROM window_end) < 44 =>
             """)
-    void anEmptyWindowIsACountOfZeroAndNothingElse(String rule, Long clearedAt) {
+    void anEmptyWindowHasCountsOfZeroAndOtherAggregatesOfNull(String rule, Long clearedAt) {
         AlarmRig rig = new AlarmRig(COLUMNS, SECONDS + "PER k RAISE WHEN " + rule).send(0, row(1, 1.0));
         for (long time = 1000; time <= 9000; time += 4000) {
             rig.restartAt(time);
@@ -383,6 +388,100 @@ class WindowAlarmTest {
         assertThat(keyed.changesBy(8000)).containsExactly("1 raised 2000 2000 0", "1 cleared 8000 8000 1");
         AlarmRig whole = new AlarmRig(COLUMNS, SECONDS + "RAISE WHEN COUNT(*) < 1", 500, WindowLimits.DEFAULT);
         assertThat(whole.changesBy(9000)).containsExactly("raised 2000 2000 0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "COALESCE(SUM(v), 0) < 5",
+                "MAX(v) IS NULL",
+                "CASE WHEN AVG(v) > 5 THEN 0 ELSE 1 END = 1",
+                "COALESCE(SUM(v), 0) < k + 3",
+                "(MIN(v) > 5) IS NOT TRUE AND EXTRACT(HOUR FROM window_end) < 24"
+            })
+    void aDeadKeyMeetsAConditionThatTakesNullForNoLoad(String condition) {
+        AlarmRig rig = new AlarmRig(COLUMNS, SECONDS + "PER k RAISE WHEN " + condition + " REPORT MAX(k)")
+                .send(0, row(1, 9.0))
+                .restartAt(1000)
+                .send(7000, row(1, 9.0));
+        assertThat(rig.changesBy(8000)).containsExactly("1 raised 2000 2000 null", "1 cleared 8000 8000 1");
+    }
+
+    @Test
+    void noKeyIsKeptForAConditionThatNoEmptyWindowCanMeet() {
+        AlarmRig rig = new AlarmRig(
+                        COLUMNS,
+                        SECONDS + "PER k RAISE WHEN COALESCE(SUM(v), 0) > 50 AND EXTRACT(HOUR FROM window_end) < 20")
+                .send(0, row(1, 9.0));
+        assertThat(rig.advanceTo(5000).shard().nextWindowEnd()).isEqualTo(Long.MAX_VALUE);
+    }
+
+    /** A replica that restarts wakes every key, and must still agree with one that does not. */
+    @ParameterizedTest
+    @CsvSource({"0", "4000", "6000", "7000"})
+    void nullDecidesFromTheNinthEditionOn(long restart) {
+        Map.of(
+                        "PER k RAISE WHEN COALESCE(SUM(v), 0) > 5",
+                        List.of("1 raised 1000 1000 9.0", "1 cleared 6000 6000 null"),
+                        "RAISE WHEN COALESCE(SUM(v), 0) < 5",
+                        List.of("raised 6000 6000 null"))
+                .forEach((rule, changes) -> {
+                    AlarmRig rig = new AlarmRig(COLUMNS, SECONDS + rule)
+                            .begin(Edition.NINTH, 5500)
+                            .send(0, row(1, 9.0));
+                    assertThat((restart == 0 ? rig : rig.restartAt(restart)).changesBy(20_000))
+                            .isEqualTo(changes);
+                });
+    }
+
+    /** The key's values are 20 and 40. A mean is only a sample of the window's, so its change is marked. */
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", textBlock = """
+            MAX(v) > 30                   => 1 => false
+            COUNT(*) >= 2                 => 1 => false
+            SUM(v) > 50                   => 1 => false
+            AVG(v) > 25                   => 1 => true
+            SUM(v) < 80                   => 0 => false
+            COUNT(*) < 5                  => 0 => false
+            MAX(v) < 50                   => 0 => false
+            SUM(v) NOT BETWEEN 80 AND 130 => 0 => false
+            """)
+    void aPartialWindowIsJudgedUnlessEarlierRowsCouldExplainTheVerdict(String condition, int raised, boolean isMarked) {
+        AlarmRig rig = new AlarmRig(COLUMNS, TENS + condition, 4000, WindowLimits.DEFAULT)
+                .send(5000, row(1, 20.0), row(1, 40.0));
+        assertThat(rig.changesBy(10_000)).hasSize(raised);
+        assertThat(rig.marked()).hasSize(isMarked ? 1 : 0);
+        assertThat(rig.shard().holdingBack()).isEmpty();
+
+        AlarmRig earlier = new AlarmRig(COLUMNS, TENS + condition, 4000, WindowLimits.DEFAULT)
+                .begin(Edition.NINTH, 10_000)
+                .send(5000, row(1, 20.0), row(1, 40.0));
+        assertThat(earlier.changesBy(10_000)).isEmpty();
+    }
+
+    @Test
+    void aHoldRunsThroughPartialWindowsAndItsKeyClearsOnlyInAWholeOne() {
+        AlarmRig rig = new AlarmRig(
+                        COLUMNS,
+                        "ON HOP(s, accepted_at, INTERVAL '1' SECOND, INTERVAL '1' MINUTE) PER k RAISE WHEN COUNT(*) >= 2 FOR 3 SECONDS")
+                .send(1000, row(1, 1.0))
+                .send(2000, row(1, 1.0))
+                .restartAt(4000);
+        assertThat(rig.changesBy(70_000)).containsExactly("1 raised 6000 3000 2", "1 cleared 62000 62000 1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"accepted_at", "ts"})
+    void aWeakMarkHoldsNothingBackAndMarksTheChange(String time) {
+        AlarmRig rig = new AlarmRig(
+                        "k INT, ts TIMESTAMP, WATERMARK FOR ts AS accepted_at - INTERVAL '1' SECOND",
+                        "ON TUMBLE(s, " + time + ", INTERVAL '10' SECOND) PER k RAISE WHEN COUNT(*) < 2")
+                .send(2000, row(1, START + 2000))
+                .doubt(3000)
+                .restartAt(6000)
+                .send(15_000, row(1, START + 15_000), row(1, START + 15_001));
+        assertThat(rig.changesBy(22_000)).containsExactly("1 raised 10000 10000 1", "1 cleared 20000 20000 2");
+        assertThat(rig.marked()).containsExactly(10_000L);
     }
 
     @Test

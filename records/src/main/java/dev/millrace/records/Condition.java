@@ -20,7 +20,8 @@ public sealed interface Condition
                 Condition.SeriesPoints,
                 Condition.After,
                 Condition.Lost,
-                Condition.StampedPoints {
+                Condition.StampedPoints,
+                Condition.WeaklyMarked {
     /**
      * The rows are left out if the stream has lately taken a request with this 128-bit fingerprint. The sequence number
      * is ignored. The logs of release 0.1.0 hold these, and it is what remains of {@link Points} once they are old.
@@ -158,4 +159,7 @@ public sealed interface Condition
         /** The rows stamped in {@code [from, to)} may be wrong or missing, and if so, whether that is by an accepted loss. */
         public record Mark(long from, long to, boolean lost) {}
     }
+
+    /** A piece with further marks, which hold no alarm back. Only from level 9. */
+    record WeaklyMarked(Derived piece, List<Derived.Mark> marks) implements Condition {}
 }

@@ -48,6 +48,14 @@ public record ProducerNumber(
                 || (condition instanceof Condition.Stated stated && !stated.isNumbered());
     }
 
+    /** Null unless its request is a piece of a derived stream. */
+    public Condition.@Nullable Derived piece() {
+        if (condition instanceof Condition.WeaklyMarked marked) {
+            return marked.piece();
+        }
+        return condition instanceof Condition.Derived piece ? piece : null;
+    }
+
     /** Stands for an id, or a client's address, where many are kept. */
     public static long hashOf(String name) {
         return Hashing.xxh3_64().hashCharsToLong(name);

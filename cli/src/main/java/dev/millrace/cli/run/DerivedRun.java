@@ -23,10 +23,9 @@ import dev.millrace.sql.plan.Cadence;
 import dev.millrace.sql.plan.Derivation;
 import dev.millrace.sql.plan.QueryPlan;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
@@ -55,8 +54,8 @@ final class DerivedRun {
     private final Alignment alignment;
     private final DerivedRows rows;
 
-    /** The ends of the windows still to be written in which an input had a gap. */
-    private final Set<Long> gapEnds = new HashSet<>();
+    /** By the ends of the windows still to be written in which an input had a mark: whether each such mark was weak. */
+    private final Map<Long, Boolean> markedEnds = new HashMap<>();
 
     /** Whether a marked window is told of even if it has no rows. See {@link dev.millrace.sql.plan.Doubt#remembers}. */
     boolean tellsOfEmptyWindows;
@@ -153,7 +152,7 @@ final class DerivedRun {
                     continue;
                 }
                 if (bounds.gap()) {
-                    gapEnds.add(bounds.end() - trailMs);
+                    markedEnds.merge(bounds.end() - trailMs, bounds.isWeak(), Boolean::logicalAnd);
                 }
                 alignment.add(
                         new InputWindow(input, bounds.start() - trailMs, bounds.end() - trailMs, rowCount, windowRows));
@@ -169,7 +168,7 @@ final class DerivedRun {
                 end <= span.end();
                 end = grid.firstEndAfter(end)) {
             if (end > alignment.through()) {
-                gapEnds.add(end);
+                markedEnds.merge(end, span.isWeak(), Boolean::logicalAnd);
                 alignment.add(new InputWindow(input, grid.startOf(end), end, 0, Bytes.EMPTY));
             }
         }
@@ -212,9 +211,12 @@ final class DerivedRun {
         long joinTime = joinTimeOfEnd.applyAsLong(end);
         time = Math.max(time, Math.max(end, joinTime));
         rows.noteClosed(Map.of(end, Math.max(joinTime, time - JoinTimes.MOST_LAG_MS)));
-        if (gapEnds.remove(end)) {
+        Boolean isWeak = markedEnds.remove(end);
+        if (isWeak != null) {
             marked = new Gap(marked == null ? end - 1 : marked.from(), end);
-            if (tellsOfEmptyWindows) {
+            if (isWeak) {
+                lane.shard.doubtOpenWindows(streamId, time, end);
+            } else if (tellsOfEmptyWindows) {
                 lane.shard.markOpenWindowsLost(streamId, time, end);
             } else {
                 lane.shard.markOpenWindows(streamId, time, end);

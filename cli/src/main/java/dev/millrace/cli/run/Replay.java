@@ -243,11 +243,22 @@ final class Replay {
         registeredByKey.put(create.name().key(), query);
         if (run != null) {
             run.add(query);
+            if (query.isAlarm() && !readsWholeRows(create)) {
+                run.lane.shard.skipPartialWindows(query.id(), Long.MAX_VALUE);
+            }
         } else {
             graph.add(query);
             laneOf(query.lane()).shard.add(query);
         }
         tablesOf(create).add(query.id(), plan);
+    }
+
+    /** See {@link dev.millrace.engine.WindowShard#skipPartialWindows}. */
+    private boolean readsWholeRows(Statement.CreateQuery alarm) {
+        return script.withInputs(List.of(alarm)).stream()
+                .noneMatch(query -> query.plan().givesPartialWindows()
+                        || (query.derived() != null
+                                && query.derived().derivation().inputs().size() > 1));
     }
 
     private RunTables tablesOf(Statement.CreateQuery query) {

@@ -92,6 +92,7 @@ final class Deriver {
     private MemoryAccount.Share.Holding unsent;
 
     private Marks marks = Marks.NONE;
+    private Marks weakMarks = Marks.NONE;
     private @Nullable String failure;
     private boolean busy;
     private boolean closed;
@@ -137,6 +138,10 @@ final class Deriver {
 
     void mark(Mark mark) {
         marks = marks.with(mark);
+    }
+
+    void markWeakly(Mark mark) {
+        weakMarks = weakMarks.with(mark);
     }
 
     /** The stream ends after the rows that are ready, and its readers stop with this message. */
@@ -287,7 +292,8 @@ final class Deriver {
             return;
         }
         tables.markDoubtful(place, piece.to(), this::mark);
-        Condition condition = new Condition.Derived(stream.id(), place, piece.to(), marks.all(), ending);
+        Condition.Derived plain = new Condition.Derived(stream.id(), place, piece.to(), marks.all(), ending);
+        Condition condition = weakMarks.all().isEmpty() ? plain : new Condition.WeaklyMarked(plain, weakMarks.all());
         CompletableFuture<Ack> reply = new CompletableFuture<>();
         reply.whenComplete((ack, error) ->
                 host.environment().loop().execute(() -> onReply(piece, ending, (MillraceException) error)));
@@ -318,6 +324,7 @@ final class Deriver {
             moveTo(piece.to());
             pieceBytes = sizeAfter(piece);
             marks = marks.endingAfter(place.through());
+            weakMarks = weakMarks.endingAfter(place.through());
             busy = false;
             piece.spent().forEach(window -> inputs.get(window.input()).release(window));
             proceed();

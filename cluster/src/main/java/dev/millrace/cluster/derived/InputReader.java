@@ -242,7 +242,7 @@ final class InputReader implements Subscriber {
             deriver.mark(whole);
             return;
         }
-        derived.byWindow(input, whole).forEach(deriver::mark);
+        derived.byWindow(input, whole).forEach(lost.isWeak() ? deriver::markWeakly : deriver::mark);
     }
 
     private void begin(ResultLine.Window window) {
@@ -279,7 +279,9 @@ final class InputReader implements Subscriber {
         begun = null;
         begunRows = new ByteWriter(0);
         wholeBytes += window.bytes();
-        if (head.gap()) {
+        if (head.isWeak()) {
+            deriver.markWeakly(new Mark(window.end() - 1, window.end(), true));
+        } else if (head.gap()) {
             if (levelOfOwnMarks != host.view().level()) {
                 levelOfOwnMarks = host.view().level();
                 hasOwnMarks = OwnMarks.lieUnder(head.query(), host.view());

@@ -2,10 +2,12 @@ package dev.millrace.engine.alarm;
 
 import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.time.Delays;
+import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gaps;
 import dev.millrace.engine.time.MissedStamps;
 import dev.millrace.engine.time.RuleChange;
 import dev.millrace.engine.time.Stretches;
+import dev.millrace.engine.time.WeakMarks;
 
 /**
  * What a shard's alarms know of the log, beside their readings.
@@ -13,7 +15,17 @@ import dev.millrace.engine.time.Stretches;
  * @param gaps the stretches that mark a window
  */
 public record Surroundings(
-        Outages outages, Gaps gaps, Delays delays, MissedStamps missed, RuleChange rules, CloseTimes closeTimes) {
+        Outages outages,
+        Gaps gaps,
+        Delays delays,
+        WeakMarks weakMarks,
+        MissedStamps missed,
+        RuleChange rules,
+        CloseTimes closeTimes) {
+    public static boolean judgesPartialWindows(RuleChange rules, long end) {
+        return rules.appliesToClose(Edition.NINTH, end);
+    }
+
     Stretches gapsOf(long queryId) {
         return (start, end) -> gaps.of(queryId).overlap(start, end) || missed.overlap(queryId, start, end);
     }
@@ -22,8 +34,12 @@ public record Surroundings(
     public Stretches marksOf(RegisteredQuery query) {
         Stretches own = gapsOf(query.id());
         Stretches delayed = delaysOf(query);
-        return (start, end) ->
-                own.overlap(start, end) || delayed.overlap(start, end) || missed.outlastsStart(query.id(), start, end);
+        int streamId = query.streamId();
+        long startsAt = query.startsAt();
+        return (start, end) -> own.overlap(start, end)
+                || delayed.overlap(start, end)
+                || weakMarks.overlap(streamId, Math.max(start, startsAt), end)
+                || missed.outlastsStart(query.id(), start, end);
     }
 
     Stretches delaysOf(RegisteredQuery query) {

@@ -24,17 +24,17 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Conditions on a window's aggregates, which are a reading at the window's end. A window with no rows for a key is a reading too,
- * whose counts are 0. Where a gap could explain a verdict, the key stays as it is, and its hold stands still.
+ * whose counts are 0. Where a gap, or the rows that a partial window lacks, could explain a verdict, the key stays as it is, and its hold stands still.
  *
  * <p>Under the old rules it is shown only the windows that have rows and no gap, and any other breaks a hold.
  */
 public final class WindowAlarm extends ConditionAlarm {
     private static final long DAY_MS = 86_400_000;
+    private static final Key NO_KEY = new Key(new byte[0]);
     private static final long AWAKE_KEY_WORK = 50;
     private static final long EMPTY_WINDOW_WORK = 150;
 
@@ -55,27 +55,28 @@ public final class WindowAlarm extends ConditionAlarm {
     private final Turns raiseTurns;
     private final Turns clearTurns;
     private final long completeFrom;
-    private final @Nullable KeyFilter filter;
+    private final @Nullable KeyFilter tables;
 
     /** Null unless a window may have several rows for a key. */
     private final @Nullable DecidingRows decidingRows;
 
-    /** Only a condition that reads a count can be met by an empty window. */
-    private final boolean raiseCounts;
+    private final EmptyWindows empties;
+    private final EmptyWindows earlierEmpties;
 
-    private final boolean clearCounts;
+    /** With no key, on {@code accepted_at}, it watches for a lack of rows even if none ever came. */
+    private final boolean watchesFromStart;
 
-    /** Whether one empty window may be judged differently from the last. */
-    private final boolean readsBounds;
-
-    /** Whether an empty window may raise a key, so that quiet ones must be kept. */
-    private final boolean keepsQuietKeys;
+    /** On {@code accepted_at}, no gap before this concerns it. */
+    private final long startsAt;
 
     /** The keys that an empty window could change. While there are none, such windows are skipped. */
     private final Set<KeyState> awake = new LinkedHashSet<>();
 
     /** The next window to close, with or without rows, ends after this. */
     private long wakesAfter = Long.MIN_VALUE;
+
+    /** Every window through this end has been judged. */
+    private long judgedThrough;
 
     /** The log's time as of which the filter admits every kept key. */
     private long filteredAt = Long.MIN_VALUE;
@@ -108,16 +109,15 @@ public final class WindowAlarm extends ConditionAlarm {
         clearTurns = new Turns(rule.clear().condition(), shape::isBent);
         completeFrom = query.completeFrom();
         decidingRows = plan.judgesRows() ? new DecidingRows(rule, judge) : null;
-        raiseCounts = shape.reads(rule.raise().condition(), Part.COUNT);
-        clearCounts = shape.reads(rule.clear().condition(), Part.COUNT);
-        readsBounds = Stream.of(rule.raise().condition(), rule.clear().condition())
-                .anyMatch(condition -> shape.reads(condition, Part.START) || shape.reads(condition, Part.END));
-        keepsQuietKeys = raiseCounts && emptyWindowMayRaise();
-        // With no key, it watches for a lack of rows in the whole stream, whatever the tables hold.
-        this.filter = keepsQuietKeys && rule.keyCount() == 0 ? null : filter;
-        if (keepsQuietKeys && rule.keyCount() == 0 && onArrival) {
-            keep(new Key(new byte[0]));
-            wakesAfter = query.startsAt();
+        startsAt = query.startsAt();
+        earlierEmpties = EarlierEmptyWindows.of(rule, shape, this::emptyWindowMayMeet);
+        empties = plan.judgesRows() ? EmptyWindows.IGNORED : EmptyWindows.of(rule, shape, this::emptyWindowMayMeet);
+        tables = filter;
+        watchesFromStart =
+                (empties.keepsQuietKeys() || earlierEmpties.keepsQuietKeys()) && rule.keyCount() == 0 && onArrival;
+        if (watchesFromStart) {
+            keep(NO_KEY);
+            wakesAfter = startsAt;
         }
     }
 
@@ -144,7 +144,7 @@ public final class WindowAlarm extends ConditionAlarm {
 
     @Override
     boolean wantsQuietKeys(Readings readings) {
-        return keepsQuietKeys && log.rules().appliesToClose(Edition.SECOND, readings.end());
+        return emptiesAt(readings.end()).keepsQuietKeys() && log.rules().appliesToClose(Edition.SECOND, readings.end());
     }
 
     @Override
@@ -163,12 +163,15 @@ public final class WindowAlarm extends ConditionAlarm {
 
     @Override
     public boolean readsPartial(long end) {
-        return keepsQuietKeys && log.rules().appliesToClose(Edition.EIGHTH, end);
+        return judgesPartial(end) || watchesKeysOfPartial(end);
     }
 
-    /** It is not judged, but its keys are watched from now on. */
+    /** If it is not judged, its keys are still watched from now on. */
     @Override
     public boolean takePartial(Readings readings) {
+        if (judgesPartial(readings.end())) {
+            return take(readings);
+        }
         shutOut = null;
         for (int row = 0; row < readings.count(); row++) {
             Key key = readings.key(row);
@@ -185,6 +188,11 @@ public final class WindowAlarm extends ConditionAlarm {
             decidingRows.takeEach(buffer, end, key -> judgeWindow(keep(key), buffer, 0, false));
         }
         boolean newRules = log.rules().appliesToClose(Edition.SECOND, end);
+        if (end >= wakesAllAt()) {
+            keptKeys().forEach(this::keep);
+        }
+        judgedThrough = end;
+        KeyFilter filter = filterAt(end);
         if (newRules && filter != null) {
             long time = log.closeTimes().of(end);
             if (!filter.isUnchanged(filteredAt, time)) {
@@ -207,15 +215,56 @@ public final class WindowAlarm extends ConditionAlarm {
             }
         }
         List.copyOf(awake).forEach(state -> settle(state, end, judged));
+        if (watchesFromStart && keyCount() == 0 && !judgesEveryCondition(end)) {
+            keep(NO_KEY);
+        }
         wakesAfter = awake.isEmpty()
                 ? log.closeTimes().sameThrough(end)
                 // The windows that end inside an outage would all be judged alike.
                 : Math.max(end, grid.lastEndAtOrBefore(log.outages().endOfGapAt(end)) - 1);
         if (judged && !awake.isEmpty() && unheard.size() == awakeCount) {
             wakesAfter = Math.max(wakesAfter, lastInDoubt(end) - 1);
-        } else if (!judged && readsPartial(end)) {
+        } else if (!judged && watchesKeysOfPartial(end) && !hasKeysToFollow(end)) {
             wakesAfter = Math.max(wakesAfter, grid.lastPartialEnd(completeFrom));
         }
+    }
+
+    /** Whether an empty partial window could break a hold, or a table could clear a key in one. */
+    private boolean hasKeysToFollow(long end) {
+        return judgesPartial(end)
+                && awake.stream().anyMatch(state -> state.onHold || (state.isRaised() && tables != null));
+    }
+
+    /** The first window under the ninth edition, if it is still to come and may clear keys that have fallen asleep. */
+    private long wakesAllAt() {
+        long from = log.rules().time(Edition.NINTH);
+        if (from < judgedThrough || from == RuleChange.NOT_YET || !empties.mayClear() || earlierEmpties.mayClear()) {
+            return NEVER;
+        }
+        return keyCount() == 0 ? NEVER : grid.firstEndAfter(from);
+    }
+
+    private EmptyWindows emptiesAt(long end) {
+        return judgesEveryCondition(end) ? empties : earlierEmpties;
+    }
+
+    /** In an empty window, whether or not it reads a count. */
+    private boolean judgesEveryCondition(long end) {
+        return log.rules().appliesToClose(Edition.NINTH, end);
+    }
+
+    private boolean judgesPartial(long end) {
+        return Surroundings.judgesPartialWindows(log.rules(), end)
+                && !log.missed().skipsPartialWindow(queryId, end);
+    }
+
+    private boolean watchesKeysOfPartial(long end) {
+        return emptiesAt(end).keepsQuietKeys() && log.rules().appliesToClose(Edition.EIGHTH, end);
+    }
+
+    /** With no key, an alarm on a lack of rows watches the whole stream, whatever the tables hold. */
+    private @Nullable KeyFilter filterAt(long end) {
+        return rule.keyCount() == 0 && emptiesAt(end).keepsQuietKeys() ? null : tables;
     }
 
     /**
@@ -230,6 +279,7 @@ public final class WindowAlarm extends ConditionAlarm {
         long last = Math.min(
                 through,
                 grid.lastEndHolding(Math.min(through, log.gaps().of(queryId).endOfLastBefore(end)) - 1));
+        KeyFilter filter = filterAt(end);
         return filter == null || filter.isUnchanged(filteredAt, log.closeTimes().of(last)) ? last : end;
     }
 
@@ -246,15 +296,17 @@ public final class WindowAlarm extends ConditionAlarm {
 
     @Override
     public long nextEnd() {
-        boolean idle = awake.isEmpty() && (filter == null || keyCount() == 0);
-        return idle || log.rules().time(Edition.SECOND) == RuleChange.NOT_YET
+        boolean idle = awake.isEmpty() && (keyCount() == 0 || filterAt(judgedThrough) == null);
+        long next = idle || log.rules().time(Edition.SECOND) == RuleChange.NOT_YET
                 ? NEVER
                 : grid.firstEndAfter(Math.max(wakesAfter, log.rules().time(Edition.SECOND)));
+        return Math.min(next, wakesAllAt());
     }
 
     @Override
     public void resumeAt(long time) {
         wakesAfter = Math.max(wakesAfter, time);
+        judgedThrough = Math.max(judgedThrough, time);
     }
 
     @Override
@@ -318,29 +370,37 @@ public final class WindowAlarm extends ConditionAlarm {
                 && state.latest + grid.slideMs() + grid.slideMs() / 2 < end) {
             breakHold(state);
         }
+        EmptyWindows whenEmpty = emptiesAt(end);
         BooleanSupplier verdict = () -> {
             // Its faults were counted with the block's.
-            boolean raises = (raiseCounts || !empty) && judge.uncounted(() -> judge.meets(rule.raise(), readings, row));
+            boolean raises =
+                    (whenEmpty.mayRaise() || !empty) && judge.uncounted(() -> judge.meets(rule.raise(), readings, row));
             return state.isRaised()
-                    ? !raises && (clearCounts || !empty) && judge.meets(rule.clear(), readings, row)
+                    ? !raises && (whenEmpty.mayClear() || !empty) && judge.meets(rule.clear(), readings, row)
                     : raises;
         };
         boolean awaited = verdict.getAsBoolean();
-        boolean gap = gaps.overlap(start, end);
-        boolean marked = gap || delays.overlap(start, end);
+        boolean isPartial = start < completeFrom;
+        long from = isPartial ? Math.max(start, startsAt) : start;
+        boolean gap = gaps.overlap(from, end);
+        boolean marked = gap || delays.overlap(from, end);
         boolean isFifth = log.rules().appliesToClose(Edition.FIFTH, end);
         boolean wouldBreak = isFifth && (onArrival || onResults) && state.onHold && !awaited;
-        boolean surplus = log.outages().endOfGapAt(start) > start || (wouldBreak && delays.overlap(start, end));
+        boolean surplus = log.outages().endOfGapAt(start) > start || (wouldBreak && delays.overlap(from, end));
         BooleanSupplier isExplained = () -> (isFifth && awaited)
                 ? !isSure(state, readings, row, surplus)
                 : shape.gapCouldExplain(
                         readings, row, surplus, log.rules().appliesToClose(Edition.SIXTH, end), verdict);
         // A mere delay keeps no key from changing, since a greedy producer can cause one.
-        boolean doubtful =
-                (gap || (marked && wouldBreak)) && (empty || (onResults && wouldBreak) || judge.uncounted(isExplained));
-        boolean followsMark = state.heldBack || (onArrival && marks.overlap(start - grid.slideMs(), end));
-        state.heldBack = doubtful && awaited;
-        state.holdHasGap = marks.overlap(start, end) || (state.onHold && state.holdHasGap);
+        boolean doubtful = (gap || isPartial || (marked && wouldBreak))
+                && (empty || (onResults && wouldBreak && marked) || judge.uncounted(isExplained));
+        boolean followsMark =
+                state.heldBack || (onArrival && marks.overlap(isPartial ? from : start - grid.slideMs(), end));
+        state.heldBack = doubtful && awaited && gap;
+        state.holdHasGap = marks.overlap(from, end) || (state.onHold && state.holdHasGap);
+        if (isPartial && awaited && !doubtful && readsSample(state)) {
+            state.holdHasGap = true;
+        }
         if (!doubtful) {
             if (wouldBreak && (state.holdHasGap || state.beganLate)) {
                 noteMiss();
@@ -354,6 +414,12 @@ public final class WindowAlarm extends ConditionAlarm {
             state.pausedMs += end - state.latest;
             state.latest = end;
         }
+    }
+
+    /** Whether the key's next change rests on a mean or the like, which earlier rows could have moved either way. */
+    private boolean readsSample(KeyState state) {
+        return shape.reads(rule.raise().condition(), Part.OTHER)
+                || (state.isRaised() && shape.reads(rule.clear().condition(), Part.OTHER));
     }
 
     /** Whether the key's awaited verdict stands, whatever a gap did to the window. */
@@ -379,19 +445,22 @@ public final class WindowAlarm extends ConditionAlarm {
         if (state.onHold || state.heldBack) {
             return;
         }
-        boolean mayDiffer = readsBounds && (state.isRaised() ? clearCounts : raiseCounts);
+        EmptyWindows whenEmpty = emptiesAt(end);
+        boolean mayDiffer = whenEmpty.readsBounds() && (state.isRaised() ? whenEmpty.mayClear() : whenEmpty.mayRaise());
         boolean spent = judged && state.heardAt != end && !mayDiffer && !gaps.overlap(grid.startOf(end), end);
         if (state.isRaised()) {
             if (spent) {
                 awake.remove(state);
             }
-        } else if (!keepsQuietKeys || (rule.keyCount() > 0 && (spent || (!judged && !readsPartial(end))))) {
+        } else if (!whenEmpty.keepsQuietKeys()
+                || (rule.keyCount() > 0 && (spent || (!judged && !watchesKeysOfPartial(end))))) {
             forget(state);
         }
     }
 
     /** A sliding window keeps a key's rows for a while after a table has shut it out. */
     private boolean isShutOut(Readings readings, Key key) {
+        KeyFilter filter = filterAt(readings.end());
         if (filter == null || !log.rules().appliesToClose(Edition.SECOND, readings.end())) {
             return false;
         }
@@ -403,14 +472,11 @@ public final class WindowAlarm extends ConditionAlarm {
         return shutOut.contains(key);
     }
 
-    private boolean emptyWindowMayRaise() {
-        if (readsBounds || shape.reads(rule.raise().condition(), Part.KEY)) {
-            return true;
-        }
+    private boolean emptyWindowMayMeet(Expr condition) {
         ByteWriter row = new ByteWriter();
         IntStream.range(0, rule.keyCount()).forEach(column -> row.putByte(ResultValues.NULL));
         showEmpty(row, 0, 0);
-        return judge.mayMeet(rule.raise().condition(), buffer.batch);
+        return judge.mayMeet(condition, buffer.batch);
     }
 
     private void showEmpty(ByteWriter key, long start, long end) {

@@ -72,6 +72,19 @@ final class WindowReading {
         return Exprs.hasLeaf(condition, leaf -> leaf instanceof Expr.Input input && parts.get(input.index()) == part);
     }
 
+    boolean readsAggregate(Expr condition) {
+        return Exprs.hasLeaf(condition, leaf -> leaf instanceof Expr.Input input && isAggregate(input.index()));
+    }
+
+    boolean isNullWhenEmpty(int column) {
+        return isAggregate(column) && parts.get(column) != Part.COUNT;
+    }
+
+    private boolean isAggregate(int column) {
+        Part part = parts.get(column);
+        return part != Part.KEY && part != Part.START && part != Part.END;
+    }
+
     /** Writes what follows the key in the reading of a window with no rows. */
     void writeEmpty(long start, long end, ByteWriter out) {
         for (Part part : parts.subList(keyCount, parts.size())) {

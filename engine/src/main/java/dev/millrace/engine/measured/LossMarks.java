@@ -4,6 +4,7 @@ import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Gaps;
 import dev.millrace.engine.time.RuleChange;
+import dev.millrace.engine.time.WeakMarks;
 import dev.millrace.engine.window.Shard;
 import dev.millrace.records.Watermark;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -36,7 +37,10 @@ final class LossMarks {
     /** By when, the start before which the windows that are open then get a mark. */
     private final NavigableMap<Long, Long> marks = new TreeMap<>();
 
-    /** The same for those that are told of a loss. Each is among the marks too. */
+    /** The same for weak marks. */
+    private final NavigableMap<Long, Long> weakMarks = new TreeMap<>();
+
+    /** The same for those that are told of a loss. Each is among the marks or the weak ones too. */
     private final Map<Long, Long> losses = new TreeMap<>();
 
     private final PriorityQueue<Missed> missed =
@@ -95,26 +99,33 @@ final class LossMarks {
         marks.merge(time, startsBefore, Math::max);
     }
 
+    /** No tick passes a weak mark on to the layers above, so a reader of results must give a line for it. */
+    void doubtOpenWindows(long time, long startsBefore) {
+        weakMarks.merge(time, startsBefore, Math::max);
+        if (rule.isDerived()) {
+            losses.merge(time, startsBefore, Math::max);
+        }
+    }
+
     /** Of the marks that have yet to be made. */
     long firstTime() {
-        return marks.isEmpty() ? Long.MAX_VALUE : marks.firstKey();
+        return Math.min(firstTimeOf(marks), firstTimeOf(weakMarks));
     }
 
     /** The watermark is where it was at that time. */
     void makeFirst(long watermark) {
-        Map.Entry<Long, Long> mark = marks.pollFirstEntry();
-        inner.markWindows(new Gap(Long.MIN_VALUE, mark.getValue()));
-        if (rules.appliesToRecord(Edition.FIFTH, mark.getKey())) {
-            note(new LastLoss(
-                    lastLoss.streamId, lastLoss.acceptedAt, Math.max(lastLoss.othersBefore, mark.getValue())));
-        }
-        Optional.ofNullable(losses.remove(mark.getKey()))
-                .ifPresent(startsBefore -> tell(mark.getKey(), watermark, watermark, startsBefore - 1));
+        long time = firstTime();
+        Optional.ofNullable(marks.remove(time)).ifPresent(startsBefore -> markWindows(time, startsBefore));
+        Optional.ofNullable(weakMarks.remove(time))
+                .ifPresent(
+                        startsBefore -> inner.markWeakly(WeakMarks.ANY_STREAM, new Gap(Long.MIN_VALUE, startsBefore)));
+        Optional.ofNullable(losses.remove(time))
+                .ifPresent(startsBefore -> tell(time, watermark, watermark, startsBefore - 1));
     }
 
     /** No loss of open windows is told by an advance to an earlier time. */
     long nextLossDue() {
-        return losses.isEmpty() ? Long.MAX_VALUE : marks.firstKey() + 1;
+        return losses.isEmpty() ? Long.MAX_VALUE : firstTime() + 1;
     }
 
     /** No missed stamp is told of by an earlier watermark. */
@@ -131,6 +142,17 @@ final class LossMarks {
                 inner.tellOfLoss(next.queryId, next.stamps.from(), watermark, next.stamps.to() - 1);
             }
         }
+    }
+
+    private void markWindows(long time, long startsBefore) {
+        inner.markWindows(new Gap(Long.MIN_VALUE, startsBefore));
+        if (rules.appliesToRecord(Edition.FIFTH, time)) {
+            note(new LastLoss(lastLoss.streamId, lastLoss.acceptedAt, Math.max(lastLoss.othersBefore, startsBefore)));
+        }
+    }
+
+    private static long firstTimeOf(NavigableMap<Long, Long> byTime) {
+        return byTime.isEmpty() ? Long.MAX_VALUE : byTime.firstKey();
     }
 
     private void tell(long time, long watermark, long joinedThrough, long lastStamp) {

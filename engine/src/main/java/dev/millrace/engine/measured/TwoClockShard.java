@@ -218,6 +218,16 @@ public final class TwoClockShard implements WindowShard {
     }
 
     @Override
+    public void skipPartialWindows(long queryId, long through) {
+        MeasuredStream stream = streamsByQuery.get(queryId);
+        if (stream == null) {
+            onArrival.skipPartialWindows(queryId, through);
+        } else {
+            stream.order(shard -> shard.skipPartialWindows(queryId, through));
+        }
+    }
+
+    @Override
     public void markLoss(int streamId, Gap accepted) {
         carryOutOrdersThrough(lane.epochStart(accepted.from()));
         onArrival.markLoss(streamId, accepted);
@@ -253,6 +263,16 @@ public final class TwoClockShard implements WindowShard {
     @Override
     public void markOpenWindowsLost(int streamId, long time, long startsBefore) {
         runsOf(streamId).forEach(stream -> stream.marks.markOpenWindowsLost(time, startsBefore));
+    }
+
+    @Override
+    public void doubtOpenWindows(int streamId, long time, long startsBefore) {
+        runsOf(streamId).forEach(stream -> stream.marks.doubtOpenWindows(time, startsBefore));
+    }
+
+    @Override
+    public void doubtArrivals(int streamId, long time) {
+        onArrival.markWeakly(streamId, new Gap(time, time + 1));
     }
 
     @Override

@@ -8,6 +8,7 @@ import java.util.TreeMap;
 public final class MissedStamps {
     private final Map<Long, List<Gap>> byQuery = new TreeMap<>();
     private final Map<Long, Long> doubtedBefore = new TreeMap<>();
+    private final Map<Long, Long> skippedThrough = new TreeMap<>();
 
     public void put(long queryId, List<Gap> stamps) {
         byQuery.put(queryId, stamps);
@@ -16,6 +17,15 @@ public final class MissedStamps {
     /** See {@link dev.millrace.engine.WindowShard#doubtStart}. */
     public void doubtStart(long queryId, long before) {
         doubtedBefore.put(queryId, before);
+    }
+
+    /** See {@link dev.millrace.engine.WindowShard#skipPartialWindows}. */
+    public void skipPartialWindows(long queryId, long through) {
+        skippedThrough.put(queryId, through);
+    }
+
+    public boolean skipsPartialWindow(long queryId, long end) {
+        return end <= skippedThrough.getOrDefault(queryId, Long.MIN_VALUE);
     }
 
     public long doubtedBefore(long queryId) {
@@ -30,6 +40,7 @@ public final class MissedStamps {
 
     public void forget(long queryId) {
         doubtedBefore.remove(queryId);
+        skippedThrough.remove(queryId);
         byQuery.remove(queryId);
     }
 

@@ -252,6 +252,11 @@ final class Alarms {
         clocks.keep(streamIds);
     }
 
+    /** See {@link AlarmOutput#isInDoubt}. */
+    boolean isInDoubt(StandingAlarm alarm, long end) {
+        return output.isInDoubt(alarm, end);
+    }
+
     /** Follows a new gap or delay. */
     void noteMarks(long closedThrough) {
         hasNewMarks = true;
@@ -568,7 +573,13 @@ final class Alarms {
         if (maker == null) {
             maker = new AlarmMaker(
                     new Surroundings(
-                            outages, results.gaps, results.delays, results.missed, results.rules, results.closeTimes),
+                            outages,
+                            results.gaps,
+                            results.delays,
+                            results.weakMarks,
+                            results.missed,
+                            results.rules,
+                            results.closeTimes),
                     results.room.work().effort);
         }
         return maker;

@@ -3,6 +3,7 @@ package dev.millrace.engine.window;
 import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.alarm.Alarm;
 import dev.millrace.engine.alarm.Outages;
+import dev.millrace.engine.alarm.Surroundings;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.RuleChange;
 import dev.millrace.engine.time.WindowGrid;
@@ -15,6 +16,7 @@ import dev.millrace.records.wire.ByteWriter;
  */
 final class DoubtedWindows {
     private final WindowGrid grid;
+    private final long startsAt;
     private final long completeFrom;
     private final int streamId;
     private final Results results;
@@ -29,7 +31,7 @@ final class DoubtedWindows {
     DoubtedWindows(RegisteredQuery alarm, WindowGrid grid, Results results, Outages outages) {
         this.grid = grid;
         completeFrom = alarm.completeFrom();
-        judgedThrough = alarm.startsAt();
+        judgedThrough = startsAt = alarm.startsAt();
         streamId = alarm.streamId();
         this.results = results;
         this.outages = outages;
@@ -86,13 +88,14 @@ final class DoubtedWindows {
         toldThrough = in.getUnsigned();
     }
 
-    /** An alarm skips its partial windows. */
     private boolean isJudged(long end) {
-        return grid.startOf(end) >= completeFrom && results.rules.appliesToClose(Edition.SIXTH, end);
+        return grid.startOf(end) >= completeFrom
+                ? results.rules.appliesToClose(Edition.SIXTH, end)
+                : end > startsAt && Surroundings.judgesPartialWindows(results.rules, end);
     }
 
     private boolean isMarked(long end) {
-        long start = grid.startOf(end);
+        long start = Math.max(grid.startOf(end), startsAt);
         return results.gaps.overlap(start, end) || results.delays.overlap(streamId, start, end);
     }
 }

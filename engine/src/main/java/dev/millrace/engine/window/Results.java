@@ -11,6 +11,7 @@ import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gaps;
 import dev.millrace.engine.time.MissedStamps;
 import dev.millrace.engine.time.RuleChange;
+import dev.millrace.engine.time.WeakMarks;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -31,6 +32,7 @@ final class Results {
     final TickRows tickRows = new TickRows();
     final Gaps gaps = new Gaps();
     final Delays delays = new Delays();
+    final WeakMarks weakMarks = new WeakMarks();
     final MissedStamps missed = new MissedStamps();
     final CloseTimes closeTimes = new CloseTimes();
     final Alarms alarms = new Alarms(this);
@@ -84,7 +86,7 @@ final class Results {
         } else if (rowCount > 0) {
             boolean gap = hasGap(query);
             if (gap || query.nextEnd - query.nextStart() != query.grid.sizeMs()) {
-                putNote(new WindowNote(query.nextStart(), query.nextEnd, gap));
+                putNote(noteOf(query, query.nextStart(), query.nextEnd, gap));
             }
             addWindow(query, query.nextEnd, rowCount);
         }
@@ -94,7 +96,7 @@ final class Results {
         if (changes.count() > 0) {
             long start = alarm.grid.startOf(end);
             if (changes.hasGap() || (end - start != alarm.grid.sizeMs() && rules.appliesToClose(Edition.EIGHTH, end))) {
-                new WindowNote(start, end, changes.hasGap()).write(rows());
+                noteOf(alarm, start, end, changes.hasGap()).write(rows());
             }
             rows().putRaw(changes.rows());
             addWindow(alarm, end, changes.count());
@@ -108,7 +110,7 @@ final class Results {
 
     /** The same, listed with the window that ends at {@code listedAt}. */
     void addLoss(StandingQuery query, long start, long end, long listedAt) {
-        new WindowNote(start, end, true).write(rows());
+        noteOf(query, start, end, true).write(rows());
         list(query, listedAt, 0);
         if (query.alarm != null && query.alarm.blindness != null) {
             query.alarm.blindness.onLossTold(end);
@@ -125,7 +127,7 @@ final class Results {
         if (losses.touches(query, end)) {
             Bytes written = takeWritten();
             if (losses.passTo(query, end) && !WindowNote.startsAt(written, 0)) {
-                new WindowNote(query.grid.startOf(end), end, true).write(rows());
+                noteOf(query, query.grid.startOf(end), end, true).write(rows());
             }
             rows().putRaw(written);
         }
@@ -145,10 +147,32 @@ final class Results {
             return false;
         }
         long from = query.seesFrom();
-        return gaps.of(query.id).overlap(from, query.nextEnd)
-                || missed.overlap(query.id, from, query.nextEnd)
-                || (delays.reachPast(from)
-                        && delays.overlap(query.fold.identity.example().streamId(), from, query.nextEnd));
+        return hasStallOrLoss(query, from, query.nextEnd)
+                || (weakMarks.reachPast(from) && weakMarks.overlap(streamOf(query), from, query.nextEnd));
+    }
+
+    /** A shard may give results on records before it hears of a delay that reaches back to them. */
+    private boolean hasStallOrLoss(StandingQuery query, long from, long end) {
+        return gaps.of(query.id).overlap(from, end)
+                || missed.overlap(query.id, from, end)
+                || (query.projection != null && delays.reachPast(from) && delays.overlap(streamOf(query), from, end));
+    }
+
+    /** Whichever operator made a mark, its strength follows from what the log says of the result's own time. */
+    private WindowNote noteOf(StandingQuery query, long start, long end, boolean isMarked) {
+        boolean isWeak = isMarked
+                && hasWeakMarks(end)
+                && !hasStallOrLoss(query, Math.max(start, query.startsAt), end)
+                && !(query.alarm != null && alarms.isInDoubt(query.alarm, end));
+        return new WindowNote(start, end, isMarked, isWeak);
+    }
+
+    private boolean hasWeakMarks(long end) {
+        return rules.appliesToClose(Edition.NINTH, end);
+    }
+
+    private static int streamOf(StandingQuery query) {
+        return query.fold.identity.example().streamId();
     }
 
     private void putNote(WindowNote note) {

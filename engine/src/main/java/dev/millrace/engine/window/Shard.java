@@ -203,6 +203,10 @@ public final class Shard {
         results.missed.doubtStart(queryId, before);
     }
 
+    public void skipPartialWindows(long queryId, long through) {
+        results.missed.skipPartialWindows(queryId, through);
+    }
+
     public void markDelay(int streamId, Gap span) {
         results.delays.add(streamId, span, closedThrough);
         results.alarms.noteMarks(closedThrough);
@@ -216,6 +220,10 @@ public final class Shard {
     public void markWindows(Gap span) {
         results.gaps.add(span);
         results.alarms.noteMarks(closedThrough);
+    }
+
+    public void markWeakly(int streamId, Gap span) {
+        results.weakMarks.add(streamId, span, closedThrough);
     }
 
     /** See {@link Gaps#spare}. */
@@ -241,6 +249,7 @@ public final class Shard {
 
     public void keepStreams(IntPredicate streamIds) {
         results.delays.keep(streamIds);
+        results.weakMarks.keep(streamIds);
         results.alarms.keepStreams(streamIds);
     }
 
@@ -391,7 +400,7 @@ public final class Shard {
     public void restore(Bytes bytes) {
         ShardCheckpoint checkpoint = ShardCheckpoint.CODEC.decode(bytes);
         checkpoint.restoreMishaps(results, queries, keys);
-        checkpoint.forEachFold(folds, results.losses, (fold, state) -> {
+        checkpoint.forEachFold(folds, results, (fold, state) -> {
             if (folds.wake(fold, checkpoint.time())) {
                 room.takeInHand(fold.queries.get(0).id);
                 fold.read(state, keys);

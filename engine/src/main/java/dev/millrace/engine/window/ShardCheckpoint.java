@@ -4,7 +4,9 @@ import dev.millrace.engine.KeyRange;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.group.Sections;
 import dev.millrace.engine.group.SharedPanes;
+import dev.millrace.engine.time.Delays;
 import dev.millrace.engine.time.Gap;
+import dev.millrace.engine.time.WeakMarks;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
@@ -21,7 +23,7 @@ import java.util.function.BiConsumer;
  * A shard's state between two epochs.
  *
  * @param faults the count for each of {@code faultedQueryIds}
- * @param folds for each fold that has rows: the count and ids of its queries, then the length and bytes of its state. An entry with no queries holds the {@link LossNotices}, and one that names no real query the {@link SharedPanes}
+ * @param folds for each fold that has rows: the count and ids of its queries, then the length and bytes of its state. An entry with no queries holds the {@link LossNotices}, and those that name no real query the {@link SharedPanes} and the {@link WeakMarks}
  */
 record ShardCheckpoint(
         long time,
@@ -33,8 +35,9 @@ record ShardCheckpoint(
         Bytes folds) {
     static final Codec<ShardCheckpoint> CODEC = Codec.of(ShardCheckpoint.class);
 
-    /** No query has this id. */
+    // No query has these ids.
     private static final long SHARED_TILES = 1L << 57;
+    private static final long WEAK_MARKS = SHARED_TILES + 1;
 
     static void write(long time, Results results, Folds folds, ByteWriter out) {
         Map<Long, Long> faults = results.faults();
@@ -50,12 +53,16 @@ record ShardCheckpoint(
                 out);
         // The folds come last, and take the place of that empty value's one byte.
         out.truncate(out.size() - 1);
-        Sections.write(out, section -> writeFolds(folds, results.losses, section));
+        Sections.write(out, section -> writeFolds(time, folds, results, section));
     }
 
-    private static void writeFolds(Folds folds, LossNotices losses, ByteWriter out) {
-        if (losses.nextEnd() != StandingQuery.IDLE) {
-            Sections.write(out.putUnsigned(0), losses::write);
+    private static void writeFolds(long time, Folds folds, Results results, ByteWriter out) {
+        if (results.losses.nextEnd() != StandingQuery.IDLE) {
+            Sections.write(out.putUnsigned(0), results.losses::write);
+        }
+        List<Delays.Saved> weakMarks = results.weakMarks.before(time);
+        if (!weakMarks.isEmpty()) {
+            Sections.write(out.putUnsigned(1).putUnsigned(WEAK_MARKS), section -> WeakMarks.write(weakMarks, section));
         }
         if (!folds.commons.shared.isEmpty()) {
             Sections.write(out.putUnsigned(1).putUnsigned(SHARED_TILES), folds.commons.shared::write);
@@ -87,7 +94,7 @@ record ShardCheckpoint(
     }
 
     /** Gives each saved state with the fold of the queries that the shard has left. Release 0.3.0 shared some folds that are now several. */
-    void forEachFold(Folds folds, LossNotices losses, BiConsumer<FoldState, Bytes> action) {
+    void forEachFold(Folds folds, Results results, BiConsumer<FoldState, Bytes> action) {
         for (ByteReader in = new ByteReader(this.folds); in.remaining() > 0; ) {
             Set<FoldState> sharers = new LinkedHashSet<>();
             int count = in.getCount();
@@ -101,7 +108,9 @@ record ShardCheckpoint(
             }
             Bytes state = in.getBytes();
             if (count == 0) {
-                losses.read(new ByteReader(state), folds.queries);
+                results.losses.read(new ByteReader(state), folds.queries);
+            } else if (id == WEAK_MARKS) {
+                results.weakMarks.read(new ByteReader(state));
             } else if (id == SHARED_TILES) {
                 folds.commons.shared.beginRestore(state);
             }

@@ -133,17 +133,19 @@ final class SerialAlarm {
             takeOrders(end);
             clearByHand(end);
             long start = end - window.sizeMs();
-            boolean gap = history.hasGapIn(start, end);
-            boolean marked = history.isMarkedIn(life.spec().stream(), start, end);
+            long seen = Math.max(start, life.startsAt());
+            boolean isShort = start < seen || history.hasGapIn(seen, end);
+            boolean marked = history.isMarkedIn(life.spec().stream(), seen, end);
             boolean surplus = history.standsStillIn(start, start);
             List<KeyState> missed = new ArrayList<>(keys.values());
-            for (Reading reading :
-                    start >= life.startsAt() ? readings.getOrDefault(end, List.of()) : List.<Reading>of()) {
+            for (Reading reading : readings.getOrDefault(end, List.of())) {
                 KeyState state = keys.get(reading.rank());
-                boolean isWary = gap || (marked && state != null && state.timing && !isAwaited(reading, state));
+                boolean isWary = isShort || (marked && state != null && state.timing && !isAwaited(reading, state));
                 if (!isShutOut(reading.rank(), end) && !(isWary && couldBeTheGap(reading, state, surplus))) {
                     missed.remove(state);
                     takeWindow(reading, end, marked, window.slideMs());
+                } else if (start < seen && !marked) {
+                    missed.remove(state); // Its hold stands still.
                 }
             }
             dropShutOut(end, end);
@@ -154,7 +156,7 @@ final class SerialAlarm {
                 state.sawGap |= marked;
             }
             // Any marked window may have hidden a change.
-            missedChange |= marked && start >= life.startsAt() && !isToldWithNext(end, window.slideMs());
+            missedChange |= marked && !isToldWithNext(end, window.slideMs());
             endResult(end);
         }
         return results;
@@ -312,7 +314,12 @@ final class SerialAlarm {
                 QuerySpec.Window window = life.spec().window();
                 state.beganLate = window == null
                         ? Marked.holdsRowsUp(history, life, now + 1)
-                        : history.isMarkedIn(life.spec().stream(), now - window.sizeMs() - window.slideMs(), now);
+                        : history.isMarkedIn(
+                                life.spec().stream(),
+                                now - window.sizeMs() < life.startsAt()
+                                        ? life.startsAt()
+                                        : now - window.sizeMs() - window.slideMs(),
+                                now);
             }
             state.reported = reading.reported();
             if (running || holdMs(state) == 0) {

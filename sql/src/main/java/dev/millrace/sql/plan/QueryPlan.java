@@ -32,6 +32,11 @@ public sealed interface QueryPlan
         return outputs().stream().map(Expr::type).toList();
     }
 
+    /** Whether it gives rows for a window that began before it did, whose values may then be wrong in any way. */
+    default boolean givesPartialWindows() {
+        return this instanceof Windowed;
+    }
+
     /** The query that is matched, folded and windowed. */
     default QueryPlan source() {
         return this;

@@ -49,7 +49,7 @@ final class Handovers {
                 kept.add(
                         results.queryIds()[window],
                         results.windowEnds()[window],
-                        new WindowNote(note.start(), cut.lastEnd, true),
+                        new WindowNote(note.start(), cut.lastEnd, true, note.isWeak()),
                         0,
                         Bytes.EMPTY);
             }

@@ -321,6 +321,12 @@ final class TickReader {
                 windows.markOpenWindowsLost(lost);
             } else if (change instanceof Change.StreamRecalled recalled && isFollowedIn(recalled, tick)) {
                 recall(recalled);
+            } else if (change instanceof Change.WindowsDoubted doubted) {
+                windows.markWeakly(
+                        doubted,
+                        ticks.view().catalog().stream(doubted.streamId())
+                                .schema()
+                                .isDerived());
             }
         }
         tables.supply(advancedTo, tick.index(), windows::useTable);
@@ -364,6 +370,11 @@ final class TickReader {
                 ticks.view().derived().doubtedBefore(query, ticks.view().catalog());
         if (doubtedBefore >= 0 && query.measured() != null) {
             windows.doubtStart(query.id(), doubtedBefore);
+        }
+        if (registration.isAlarm()) {
+            boolean readsWholeRows =
+                    ticks.view().derived().givesWholeRowsTo(query, ticks.view().catalog());
+            windows.skipPartialWindows(query.id(), readsWholeRows ? query.givesEndsAfter() : Long.MAX_VALUE);
         }
         ticks.view().catalog().tookOverAt(query).ifPresent(time -> windows.takeOver(query.id(), time));
         if (registration.keepsLatestRows()) {

@@ -195,6 +195,10 @@ final class Windows {
         step(() -> shard.doubtStart(queryId, before));
     }
 
+    void skipPartialWindows(long queryId, long through) {
+        step(() -> shard.skipPartialWindows(queryId, through));
+    }
+
     void useWatermark(long queryId, Watermark watermark) {
         step(() -> shard.useWatermark(queryId, watermark));
     }
@@ -272,6 +276,14 @@ final class Windows {
 
     void markOpenWindowsLost(Change.WindowsLost lost) {
         step(() -> shard.markOpenWindowsLost(lost.streamId(), lost.time(), lost.startsBefore()));
+    }
+
+    /** A derived stream has no windows on {@code accepted_at}. */
+    void markWeakly(Change.WindowsDoubted doubted, boolean isDerived) {
+        step(() -> shard.doubtOpenWindows(doubted.streamId(), doubted.time(), doubted.startsBefore()));
+        if (!isDerived) {
+            step(() -> shard.doubtArrivals(doubted.streamId(), doubted.time()));
+        }
     }
 
     void markTimers(int streamId, Holds.Hold spell) {

@@ -176,11 +176,13 @@ final class OpenSubscription implements Subscription {
         long length = 0;
         long start = first.end() - life.sizeMs();
         boolean gap = false;
+        boolean isStrong = false;
         for (WindowPart part : parts) {
             StoredWindow window = part.window();
             WindowNote note = window.note();
             if (note != null) {
                 gap |= note.gap();
+                isStrong |= note.gap() && !note.isWeak();
             }
             // A loss may span several windows, so one that has rows knows its start better.
             if (rowCount == 0) {
@@ -190,6 +192,7 @@ final class OpenSubscription implements Subscription {
             rowCount += window.rowCount();
             length += window.length();
         }
+        boolean isWeak = gap && !isStrong && !isForUser;
         gap |= isForUser
                 && start < view.derived().doubtedBefore(life.registration().streamId());
         if (rowCount == 0) {
@@ -197,11 +200,11 @@ final class OpenSubscription implements Subscription {
                 // The loss came before its shard knew the stream's watermark.
                 start = Math.max(start, life.givesEndsAfter() - life.sizeMs());
             }
-            send(new ResultLine.Lost(life, Math.max(start, lostFrom), first.end()));
+            send(new ResultLine.Lost(life, Math.max(start, lostFrom), first.end(), isWeak));
         } else if (parts.size() == 1 && !allowance.fit(first).isStub()) {
-            send(new ResultLine.Window(life, start, first.end(), gap, rowCount, first.body()));
+            send(new ResultLine.Window(life, start, first.end(), gap, rowCount, first.body(), 0, isWeak));
         } else {
-            send(new ResultLine.Window(life, start, first.end(), gap, rowCount, Bytes.EMPTY, length));
+            send(new ResultLine.Window(life, start, first.end(), gap, rowCount, Bytes.EMPTY, length, isWeak));
             parts.stream()
                     .filter(part -> part.window().length() > 0)
                     .forEach(part -> outbox.addRows(new WindowPart(part.shard(), allowance.fit(part.window()))));

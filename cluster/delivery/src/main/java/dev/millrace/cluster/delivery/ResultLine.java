@@ -46,9 +46,22 @@ public sealed interface ResultLine
      * The rows are in the encoding of {@link ResultValues}.
      *
      * @param moreBytes so much more of the rows comes in the next lines, unless a {@link Failed} line cuts the window off
+     * @param isWeak as in {@link dev.millrace.engine.WindowNote}. Only the queries above are told
      */
-    record Window(QueryInfo query, long start, long end, boolean gap, int rowCount, Bytes rows, long moreBytes)
+    record Window(
+            QueryInfo query,
+            long start,
+            long end,
+            boolean gap,
+            int rowCount,
+            Bytes rows,
+            long moreBytes,
+            boolean isWeak)
             implements ResultLine {
+        public Window(QueryInfo query, long start, long end, boolean gap, int rowCount, Bytes rows, long moreBytes) {
+            this(query, start, end, gap, rowCount, rows, moreBytes, false);
+        }
+
         /** A window that is all here. */
         public Window(QueryInfo query, long start, long end, boolean gap, int rowCount, Bytes rows) {
             this(query, start, end, gap, rowCount, rows, 0);
@@ -67,8 +80,12 @@ public sealed interface ResultLine
     /** The next piece of a large window. It may begin and end inside a row. */
     record MoreRows(Bytes rows) implements ResultLine {}
 
-    /** Lost records could have given results over this stretch, which has none. Like a window's end, {@code to} is a cursor. */
-    record Lost(QueryInfo query, long from, long to) implements ResultLine {}
+    /** Lost records could have given results over this stretch, which has none. Like a window's end, {@code to} is a cursor. For {@code isWeak}, see {@link Window}. */
+    record Lost(QueryInfo query, long from, long to, boolean isWeak) implements ResultLine {
+        public Lost(QueryInfo query, long from, long to) {
+            this(query, from, to, false);
+        }
+    }
 
     /** Rows came too late for this query. */
     record QueryNotice(QueryInfo query, Notice notice) implements ResultLine {}

@@ -128,7 +128,7 @@ final class Intake {
             Turn turn,
             Consumer<Bytes> onParsed,
             CompletableFuture<Ack> reply) {
-        MillraceException refusal = refusal(number != null && number.condition() instanceof Condition.Derived, body);
+        MillraceException refusal = refusal(number != null && number.piece() != null, body);
         if (refusal != null) {
             refuse(reply, refusal);
             return;

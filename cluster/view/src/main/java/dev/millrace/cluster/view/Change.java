@@ -109,7 +109,10 @@ public sealed interface Change
                 Change.HoldOwed,
                 Change.ConsentEnded,
                 Change.StuckForkAccepted,
-                Change.StreamRecalled {
+                Change.StreamRecalled,
+                Change.WeakMarksKept,
+                Change.WindowsDoubted,
+                Change.RowsWhole {
     /** Up to the tick with this time, the log is judged by the edition before. In a new cluster that is the first tick. */
     interface NewRules {
         Edition edition();
@@ -351,6 +354,18 @@ public sealed interface Change
     /** As {@link WindowsMarked}, and each of those windows gives a result, even with no rows. It comes with one, unless it is only for the
      * windows that the same tick's {@link WatermarkMoved} reaches. */
     record WindowsLost(int streamId, long time, long startsBefore) implements Change, OfStream {}
+
+    /**
+     * A {@linkplain dev.millrace.engine.time.WeakMarks weak mark} for the stream's windows on measured time that are open at {@code time} and
+     * start before the other, and for those on {@code accepted_at} that hold that instant. Only from level 9.
+     */
+    record WindowsDoubted(int streamId, long time, long startsBefore) implements Change, OfStream {}
+
+    /** No row of this new derived stream comes of a partial window. Only from level 9. */
+    record RowsWhole(int streamId) implements Change {}
+
+    /** The weak marks that a derived stream's watermark has yet to pass. Only from level 9. */
+    record WeakMarksKept(int streamId, Marks marks) implements Change {}
 
     /** The statement is for the audit record. */
     record AlarmHandled(long queryId, long time, AlarmAction action, String statement) implements Change {}

@@ -23,10 +23,12 @@ public final class DerivedStreams {
 
     private final Map<Integer, DerivedStream> byId = new TreeMap<>();
     private final Map<Integer, DerivedStream.State> states = new TreeMap<>();
+    private final Map<Integer, Change.WeakMarksKept> weakMarks = new TreeMap<>();
     private final Map<Integer, Change.InputsBegun> starts = new TreeMap<>();
     private final Map<String, Set<Integer>> idsByInput = new HashMap<>();
     private final Map<Integer, DerivedStream> dropped = new TreeMap<>();
     private final Map<Integer, Change.StartDoubted> doubts = new TreeMap<>();
+    private final Map<Integer, Change.RowsWhole> whole = new TreeMap<>();
 
     /** In order of id, so each comes after those under it. */
     public Collection<DerivedStream> all() {
@@ -75,6 +77,16 @@ public final class DerivedStreams {
     /** Of a live one. */
     public DerivedStream.State state(int streamId) {
         return Objects.requireNonNull(states.get(streamId));
+    }
+
+    /** Those that its watermark has yet to pass. */
+    public Marks weakMarks(int streamId) {
+        Change.WeakMarksKept kept = weakMarks.get(streamId);
+        return kept == null ? Marks.NONE : kept.marks();
+    }
+
+    void put(Change.WeakMarksKept kept) {
+        weakMarks.put(kept.streamId(), kept);
     }
 
     /** Those that have the query for an input, in order of id. */
@@ -150,6 +162,19 @@ public final class DerivedStreams {
         return hasNoPast ? 0 : doubtedBefore(query.registration().streamId());
     }
 
+    /** Whether none of the rows that the query gets comes of a partial window. It began after those, or there were none. */
+    public boolean givesWholeRowsTo(QueryInfo query, Catalog catalog) {
+        int streamId = query.registration().streamId();
+        DerivedStream stream = byId.getOrDefault(streamId, dropped.get(streamId));
+        return stream == null
+                ? !catalog.isReader(query)
+                : whole.containsKey(streamId) || query.completeFrom() > stream.completeFrom();
+    }
+
+    void put(Change.RowsWhole rows) {
+        whole.put(rows.streamId(), rows);
+    }
+
     void put(Change.StartDoubted doubted) {
         doubts.put(doubted.streamId(), doubted);
     }
@@ -162,6 +187,7 @@ public final class DerivedStreams {
     void remove(int streamId) {
         DerivedStream stream = byId.remove(streamId);
         states.remove(streamId);
+        weakMarks.remove(streamId);
         starts.remove(streamId);
         if (stream != null) {
             dropped.put(streamId, stream);
@@ -176,6 +202,7 @@ public final class DerivedStreams {
     void forget(int streamId) {
         dropped.remove(streamId);
         doubts.remove(streamId);
+        whole.remove(streamId);
     }
 
     /** Only a snapshot has these, after the stream's drop. */
@@ -187,7 +214,8 @@ public final class DerivedStreams {
         return Stream.of(
                         dropped.values().stream().map(Change.StreamDerived::new),
                         liveChanges(),
-                        doubts.values().stream())
+                        doubts.values().stream(),
+                        whole.values().stream())
                 .<Change>flatMap(changes -> changes)
                 .toList();
     }
@@ -197,6 +225,7 @@ public final class DerivedStreams {
                 .flatMap(stream -> Stream.<Change>of(
                         new Change.StreamDerived(stream),
                         new Change.DerivedMoved(stream.streamId(), state(stream.streamId())),
+                        weakMarks.get(stream.streamId()),
                         starts.get(stream.streamId())))
                 .filter(Objects::nonNull);
     }

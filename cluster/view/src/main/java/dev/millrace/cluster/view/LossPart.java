@@ -26,6 +26,7 @@ final class LossPart implements ViewPart {
                 Change.Cut.class,
                 cut -> named.forgetBatchesNamedBy(view.backfills().earliestCut()));
         changes.ignore(Change.WindowsLost.class);
+        changes.ignore(Change.WindowsDoubted.class);
         changes.ignore(Change.TailLost.class);
     }
 

@@ -158,9 +158,8 @@ public final class BatchJudge {
     private Outcome.@Nullable LeftOut check(
             Submission.Request request, int index, int streamId, long time, long offset, long watermark) {
         ProducerNumber number = request.number();
-        if (view.derived().get(streamId) != null
-                || (number != null && number.condition() instanceof Condition.Derived)) {
-            Outcome.Refused refusal = derived.judge(streamId, number == null ? null : number.condition());
+        if (view.derived().get(streamId) != null || (number != null && number.piece() != null)) {
+            Outcome.Refused refusal = derived.judge(streamId, number);
             return refusal == null ? null : new Outcome.LeftOut(index, null, 0, refusal);
         }
         if (number == null) {

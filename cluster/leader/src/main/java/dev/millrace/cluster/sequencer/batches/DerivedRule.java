@@ -22,6 +22,7 @@ import dev.millrace.records.Condition;
 import dev.millrace.records.Condition.Derived.Mark;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Name;
+import dev.millrace.records.ProducerNumber;
 import dev.millrace.sql.plan.Derivation;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -78,8 +79,9 @@ public final class DerivedRule {
     }
 
     /** Why a request is left out. If it is not, its rows must be taken, since this has moved the stream past them. */
-    Outcome.@Nullable Refused judge(int streamId, @Nullable Condition condition) {
-        if (!(condition instanceof Condition.Derived piece)) {
+    Outcome.@Nullable Refused judge(int streamId, @Nullable ProducerNumber number) {
+        Condition.Derived piece = number == null ? null : number.piece();
+        if (number == null || piece == null) {
             return new Outcome.Refused(
                     ErrorCode.BAD_REQUEST, "this stream holds the results of queries, and takes no records");
         }
@@ -89,6 +91,9 @@ public final class DerivedRule {
         }
         Marks marks = with(state.marks(), piece.marks());
         make.accept(new Change.DerivedMoved(streamId, new State(piece.to(), marks, piece.failure())));
+        if (number.condition() instanceof Condition.WeaklyMarked weak) {
+            setWeakMarks(streamId, with(view.derived().weakMarks(streamId), weak.marks()));
+        }
         restless.add(streamId);
         return null;
     }
@@ -148,6 +153,7 @@ public final class DerivedRule {
                 if (change instanceof Change.StreamDerived made
                         && view.derived().get(made.stream().streamId()) != null) {
                     starts.of(made.stream()).ifPresent(make);
+                    starts.wholeRowsOf(made.stream()).ifPresent(make);
                 }
             }
         }
@@ -263,7 +269,17 @@ public final class DerivedRule {
                 }
             }
         }
+        Marks weakMarks = view.derived().weakMarks(streamId);
+        for (Mark mark : weakMarks.all()) {
+            if (mark.from() > watermark) {
+                next = Math.min(next, mark.from());
+            } else {
+                make.accept(new Change.WindowsDoubted(streamId, previousTime, mark.to()));
+                tellOfHiddenResults(streamId, mark);
+            }
+        }
         make.accept(new Change.WatermarkMoved(streamId, view.time(), next));
+        setWeakMarks(streamId, weakMarks.endingAfter(next));
         setMarks(streamId, state.marks().endingAfter(next));
         return next < state.place().through() || state.failure() != null;
     }
@@ -408,6 +424,12 @@ public final class DerivedRule {
             all = view.follows(Edition.EIGHTH) ? all.joining(mark) : all.with(mark);
         }
         return all;
+    }
+
+    private void setWeakMarks(int streamId, Marks marks) {
+        if (!marks.equals(view.derived().weakMarks(streamId))) {
+            make.accept(new Change.WeakMarksKept(streamId, marks));
+        }
     }
 
     private void setMarks(int streamId, Marks marks) {

@@ -5,6 +5,7 @@ import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.DerivedStream;
 import dev.millrace.cluster.view.OwnMarks;
 import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.WindowGrid;
 import java.util.HashMap;
 import java.util.Map;
@@ -51,6 +52,22 @@ public final class StartMarks {
                         || (first != null && first.registration().findsSessions())
                 ? Optional.of(new Change.StartDoubted(stream.streamId(), before))
                 : Optional.empty();
+    }
+
+    /** The streams under it must have had theirs. A join with a side that has yet to begin may give rows that it should not. */
+    public Optional<Change> wholeRowsOf(DerivedStream stream) {
+        QueryInfo first = stream.input(0, view.catalog());
+        boolean isWhole = stream.completeFrom()
+                        <= view.derived().state(stream.streamId()).place().through()
+                || (stream.lives().length == 1 && first != null && givesOnlyWholeRows(first));
+        return isWhole && view.follows(Edition.NINTH)
+                ? Optional.of(new Change.RowsWhole(stream.streamId()))
+                : Optional.empty();
+    }
+
+    private boolean givesOnlyWholeRows(QueryInfo query) {
+        return view.derived().givesWholeRowsTo(query, view.catalog())
+                && !query.registration().wholePlan().givesPartialWindows();
     }
 
     private long doubtedBefore(DerivedStream stream) {
