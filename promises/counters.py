@@ -26,6 +26,8 @@ class Counter:
     stuck: bool = False
     # Its largest marked rise since it last fell.
     marked: tuple = (0, 0)
+    # If it has not moved since the end of a deep dropout: that jump, and what it left uncounted.
+    comeback: tuple | None = None
 
     def step(self, previous, reading, ms):
         """The step, which is None if it cannot be known and negated if it is unproven, and whether it gives the mark."""
@@ -33,7 +35,8 @@ class Counter:
         if reading >= self.peak:
             step, event = self._rise(reading, deepest_dip)
         else:
-            step, event = (0, None) if self.peak - reading <= deepest_dip else self._fall(reading)
+            is_dip = self.peak - reading <= deepest_dip and 2 * reading >= self.peak
+            step, event = (0, None) if is_dip else self._fall(reading)
         self.total += step or 0
         if step and 100 * (reading - step) <= reading and (100 * largest <= reading if step >= 1000 else not largest):
             event = event or "first"
@@ -64,6 +67,7 @@ class Counter:
 
     def _rise(self, reading, deepest_dip):
         rise, self.peak = reading - self.peak, reading
+        comeback, self.comeback = self.comeback, None if rise else self.comeback
         for index, fall in enumerate(self.falls):
             if 2 * rise > fall.top - fall.lowest and fall.top - reading <= deepest_dip:
                 del self.falls[index:]
@@ -73,18 +77,24 @@ class Counter:
             return None, "leap"
         self.largest = max(self.largest, rise)
         self.falls = [fall for fall in self.falls if 2 * reading < fall.top + fall.lowest]
+        if comeback and comeback[0] <= 2 * rise:
+            return rise + comeback[1], "return"
         return rise, None
 
     def _end_dropout(self, fall, reading, jump):
         if jump <= 2 * self.largest and 2 * fall.lowest < fall.top:
-            return None
+            return jump
         self.peak = max(reading, fall.top)
         counted = self.total - fall.total_before
         beyond = reading - fall.top - counted
-        return None if beyond < 0 < counted else max(0, beyond)
+        if beyond < 0 < counted:
+            return None
+        if 2 * fall.lowest < fall.top:
+            self.comeback = (jump, jump - max(0, beyond) + self.peak - reading)
+        return max(0, beyond)
 
     def _fall(self, reading):
-        top, self.peak = self.peak, reading
+        top, self.peak, self.comeback = self.peak, reading, None
         if self.leapt:
             self.leapt = False
             return None, "fall"

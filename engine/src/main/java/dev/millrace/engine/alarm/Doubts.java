@@ -44,6 +44,11 @@ public record Doubts(
         return readsResults && marks.overlap(from, end) && followsEighth(end);
     }
 
+    /** Whether a counter's jump back to its peak is taken for use, if it has other steps of about that size. */
+    public boolean weighsResets(long end) {
+        return rules.appliesToClose(Edition.NINTH, end);
+    }
+
     public boolean followsEighth(long end) {
         return rules.appliesToClose(Edition.EIGHTH, end);
     }

@@ -26,6 +26,9 @@ final class Counter {
 
     private static final int MOST_FALLS = 4;
 
+    private static final int HAS_LEAPT = 1;
+    private static final int DOUBTS_A_JUMP = 2;
+
     /**
      * A fall that may yet prove to have been a dropout.
      *
@@ -51,7 +54,7 @@ final class Counter {
         /** Any other fall. */
         FALL,
         LEAP,
-        /** It has undone a fall in one jump. */
+        /** It has undone a fall in one jump, or has shown that such a jump was use. */
         RETURN
     }
 
@@ -70,6 +73,15 @@ final class Counter {
     private Move move = Move.RISE;
     private boolean hasJumped;
 
+    /** The jump that it last took for the end of a dropout, until it next rises or falls. Otherwise 0. */
+    private double doubtedJump;
+
+    /** The next step's base, if that jump was use after a reset. */
+    private long baseAfterReset;
+
+    /** Whether the reading that it is taking follows the ninth edition, which may take a dropout for a reset. */
+    private boolean weighsResets;
+
     /** For the reading that it is taking. It is NaN if {@link #DIP} applies. */
     private double deepestDip = Double.NaN;
 
@@ -82,6 +94,7 @@ final class Counter {
 
         largestStep = 0;
         hasLeapt = false;
+        doubtedJump = 0;
         falls.clear();
     }
 
@@ -91,9 +104,11 @@ final class Counter {
     }
 
     /** Takes a later reading, which is a dip if it is at most so far below the peak. */
-    Step advance(ColumnVector readings, int row, double deepest) {
+    Step advance(ColumnVector readings, int row, double deepest, boolean weighsResets) {
         deepestDip = deepest;
+        this.weighsResets = weighsResets;
         Step step = advance(readings, row, true);
+        this.weighsResets = false;
         deepestDip = Double.NaN;
         return step;
     }
@@ -162,7 +177,13 @@ final class Counter {
     }
 
     void write(ByteWriter out) {
-        out.putLong(peak).putDouble(largestStep).putByte(hasLeapt ? 1 : 0).putUnsigned(falls.size());
+        out.putLong(peak)
+                .putDouble(largestStep)
+                .putByte((hasLeapt ? HAS_LEAPT : 0) | (doubtedJump > 0 ? DOUBTS_A_JUMP : 0));
+        if (doubtedJump > 0) {
+            out.putDouble(doubtedJump).putLong(baseAfterReset);
+        }
+        out.putUnsigned(falls.size());
         falls.forEach(fall -> out.putLong(fall.from).putDouble(fall.to).putDouble(fall.counted));
     }
 
@@ -170,7 +191,10 @@ final class Counter {
         peak = in.getLong();
 
         largestStep = in.getDouble();
-        hasLeapt = in.getByte() != 0;
+        int flags = in.getByte();
+        hasLeapt = (flags & HAS_LEAPT) != 0;
+        doubtedJump = (flags & DOUBTS_A_JUMP) != 0 ? in.getDouble() : 0;
+        baseAfterReset = doubtedJump > 0 ? in.getLong() : 0;
         falls.clear();
         for (long left = in.getUnsigned(); left > 0; left--) {
             falls.add(new Fall(in.getLong(), in.getDouble(), in.getDouble()));
@@ -184,6 +208,8 @@ final class Counter {
     private boolean rise(long reading) {
         double level = sizeOf(reading);
         double step = level - sizeOf(peak);
+        boolean provesReset = doubtedJump > 0 && doubtedJump <= USUAL_STEPS * step;
+        doubtedJump = step > 0 ? 0 : doubtedJump;
         for (int index = 0; index < falls.size(); index++) {
             Fall fall = falls.get(index);
             if (step > (sizeOf(fall.from) - fall.to) / 2 && isNear(level, fall.from)) {
@@ -199,23 +225,28 @@ final class Counter {
             move = Move.LEAP;
             return false;
         }
-        move = Move.RISE;
+        move = provesReset ? Move.RETURN : Move.RISE;
         hasJumped = largestStep > 0 && step > CounterCheck.JUMP * largestStep;
-        base = peak;
+        base = provesReset ? baseAfterReset : peak;
         peak = reading;
 
         largestStep = Math.max(largestStep, step);
-        count(step);
+        count(level - sizeOf(base));
         falls.removeIf(fall -> level >= sizeOf(fall.from) / 2 + fall.to / 2);
         return true;
     }
 
     /** The reading has undone the fall in one jump. */
     private boolean comeBack(Fall fall, long reading, double jump) {
-        if (jump <= USUAL_STEPS * largestStep && fall.to < sizeOf(fall.from) / 2) {
-            // A counter that was truly reset could have risen as far.
+        boolean mayBeReset = fall.to < sizeOf(fall.from) / 2;
+        long before = peak;
+        if (mayBeReset && jump <= USUAL_STEPS * largestStep) {
+            // A counter that was truly reset could have risen as far. Before the ninth edition, that left the step
+            // unknown.
+            base = before;
             peak = reading;
-            return false;
+            count(weighsResets ? jump : 0);
+            return weighsResets;
         }
         long reached = isDouble
                 ? Double.doubleToRawLongBits(sizeOf(fall.from) + fall.counted)
@@ -223,17 +254,26 @@ final class Counter {
         peak = isBelow(reading, fall.from) ? fall.from : reading;
         base = isBelow(reading, reached) ? reading : reached;
         count(sizeOf(reading) - sizeOf(base));
-        return fall.counted == 0 || !isBelow(reading, reached);
+        boolean isKnown = fall.counted == 0 || !isBelow(reading, reached);
+        if (weighsResets && mayBeReset && isKnown) {
+            doubtedJump = jump;
+            baseAfterReset = isDouble
+                    ? Double.doubleToRawLongBits(sizeOf(before) + (sizeOf(reading) - sizeOf(base)))
+                    : before + (reading - base);
+        }
+        return isKnown;
     }
 
     private boolean fall(long reading) {
         double level = sizeOf(reading);
-        if (isNear(level, peak)) {
+        boolean mayBeReset = weighsResets && level >= 0 && level < sizeOf(peak) / 2;
+        if (isNear(level, peak) && !mayBeReset) {
             move = Move.DIP;
             base = reading;
             return true;
         }
         move = Move.FALL;
+        doubtedJump = 0;
         if (hasLeapt) {
             // It may be back from a wrong reading, and not reset.
             peak = reading;

@@ -240,7 +240,8 @@ public final class Steps extends Lookbacks {
         } else {
             counter.read(in);
             check.read(in);
-            step = counter.advance(values, position, check.deepestDipTo(level, values.type));
+            step = counter.advance(
+                    values, position, check.deepestDipTo(level, values.type), doubts.weighsResets(readings.end()));
             hasCause = !check.passes(counter, step, level, stepMs, doubts.followsEighth(readings.end()));
         }
         bytes.truncate(0);

@@ -1,9 +1,9 @@
 package dev.millrace.engine.time;
 
-import java.util.function.IntPredicate;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /**
  * The stretches that are in doubt for what the data did, such as one counter's fall or a rejected row. They mark results as {@link Gaps} do. But

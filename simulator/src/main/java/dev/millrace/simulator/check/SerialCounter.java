@@ -29,6 +29,11 @@ final class SerialCounter {
     private long total;
     private boolean leapt;
 
+    /** Of the last end of a deep dropout, if the counter has not moved since: its jump, and what it did not count. */
+    private long lastJump;
+
+    private long useLeftOut;
+
     private long last;
     private long usual;
     private long fallen;
@@ -58,7 +63,9 @@ final class SerialCounter {
         long largestBefore = largestRise;
         deepestDip = climbs && reading > last ? 0 : Math.max(1, usual);
         event = Event.NONE;
-        Long step = reading >= peak ? rise(reading) : peak - reading <= deepestDip ? Long.valueOf(0) : fall(reading);
+        Long step = reading >= peak
+                ? rise(reading)
+                : peak - reading <= deepestDip && 2 * reading >= peak ? Long.valueOf(0) : fall(reading);
         total += step == null ? 0 : step;
         if (step != null
                 && step > 0
@@ -116,6 +123,8 @@ final class SerialCounter {
                 .filter(fall -> 2 * rise > fall.from - fall.lowest && fall.from - reading <= deepestDip)
                 .findFirst()
                 .orElse(null);
+        boolean wasUse = lastJump > 0 && 2 * rise >= lastJump;
+        lastJump = rise == 0 ? lastJump : 0;
         long known = largestRise > 0 ? largestRise : reading - rise;
         if (undone == null && known > 0 && 2 * rise > reading && rise > 1000 * known) {
             leapt = true;
@@ -126,21 +135,28 @@ final class SerialCounter {
 
             largestRise = Math.max(largestRise, rise);
             open.removeIf(fall -> 2 * reading >= fall.from + fall.lowest);
-            return rise;
+            event = wasUse ? Event.OTHER : event;
+            return wasUse ? rise + useLeftOut : rise;
         }
         event = Event.OTHER;
         open.subList(open.indexOf(undone), open.size()).clear();
         if (rise <= 2 * largestRise && 2 * undone.lowest < undone.from) {
-            return null;
+            return rise;
         }
         peak = Math.max(reading, undone.from);
         long counted = total - undone.totalBefore;
         long beyond = reading - undone.from - counted;
-        return beyond < 0 && counted > 0 ? null : Long.valueOf(Math.max(0, beyond));
+        if (beyond < 0 && counted > 0) {
+            return null;
+        }
+        lastJump = 2 * undone.lowest < undone.from ? rise : 0;
+        useLeftOut = rise - Math.max(0, beyond) + (peak - reading);
+        return Math.max(0, beyond);
     }
 
     private @Nullable Long fall(long reading) {
         event = Event.FALL;
+        lastJump = 0;
         if (leapt) {
             leapt = false;
             peak = reading;

@@ -49,6 +49,10 @@ final class MetersTest {
             a wrong reading               | BIGINT | 9100 9101 9102 4000 9104                          | null!, 2!
             another meter in its place    | BIGINT | 9100 9101 4000 4001 4002 4003                     | null!, 2
             a reset or a dropout          | BIGINT | 50 100 0 90 95                                    | 140!, 5
+            a reset, and back at the peak | BIGINT | 5 6 8 11 0 11 22 33 44                            | 6, 33!, 11
+            the same, shown a window later | DOUBLE | 10 11 0 11.5 22 33                               | 1.5!, 32.5!
+            the same, in its usual step   | BIGINT | 10 31 0 31 0 31                                   | 52!, 31!
+            a reset by one usual step     | BIGINT | 100 111 122 0 11 0 11 22                          | 22!, 33!
             a falling register            | BIGINT | -7000 -7001 -7002 -6999                           | 1!
             past a double's digits        | BIGINT | 9007199254740993 9007199254740992 9007199254740995 | 2
             the ends of an INT            | INT    | 2147483646 2147483647 1500000000 1500000001 1500000002 | null!, 1
