@@ -176,6 +176,7 @@ class OnWindows:
                 if total < -1000 if raised[key] else total > 1000:
                     raised[key] = not raised[key]
                     line = lines.setdefault(end, {"window_start": start, "window_end": end, "rows": []})
+                    line |= {"partial": True} if start < starts_at else {}
                     line["rows"].append(
                         _change(self, key, "raised" if raised[key] else "cleared", end, end, total=total)
                     )
