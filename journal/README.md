@@ -70,6 +70,7 @@ Each file records one design decision: the problem, what was tried and measured,
 - [memory-account](memory-account.md): One account for a node's heap
 - [memory-outside-the-account](memory-outside-the-account.md): Memory that the account saw too late, or not at all
 - [meter-arithmetic](meter-arithmetic.md): Meter arithmetic
+- [missing-rows](missing-rows.md): What a missing row of results means
 - [mixes](mixes.md): Mixes are data, and the reference knows where each query can match
 - [more-than-one-loss](more-than-one-loss.md): Rot, a second lost disk, and wrong clocks
 - [node-io](node-io.md): One Netty loop for the node and its peers, and HTTP beside it

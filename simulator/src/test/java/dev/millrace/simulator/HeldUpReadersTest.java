@@ -215,7 +215,7 @@ class HeldUpReadersTest {
         scene.sql(0, """
                 CREATE STREAM replay (ts TIMESTAMP, WATERMARK FOR ts AS ts);
                 CREATE QUERY both AS SELECT q.id FROM q
-                LEFT JOIN (SELECT COUNT(*) FROM TUMBLE(replay, ts, INTERVAL '1' SECOND) GROUP BY window_end) USING (window_end)""");
+                LEFT JOIN (SELECT 0 FROM replay UNION ALL SELECT COUNT(*) FROM TUMBLE(replay, ts, INTERVAL '1' SECOND) GROUP BY window_end) USING (window_end)""");
         scene.await(scene.ingest(0, 1, 1));
         scene.world.runFor(500);
         scene.sql(0, "PURGE QUERY q");

@@ -14,6 +14,9 @@ public interface Cohorts {
     /** The {@link #level} of release 0.5.0. */
     int EIGHTH = 8;
 
+    /** That of release 0.6.0. */
+    int NINTH = 9;
+
     /** For a request whose queries are the only ones there will be. */
     Cohorts ALONE = new Cohorts() {
         @Override

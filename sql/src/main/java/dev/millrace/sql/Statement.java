@@ -1,5 +1,6 @@
 package dev.millrace.sql;
 
+import dev.millrace.sql.plan.RowTraits;
 import dev.millrace.records.Name;
 import dev.millrace.records.Priority;
 import dev.millrace.records.Schema;
@@ -77,7 +78,7 @@ public sealed interface Statement
         public CreateQuery withoutSubqueries() {
             return derived == null
                     ? this
-                    : with(columnNames, new Derived(derived.derivation, List.of(), derived.ownTime), backfillMs);
+                    : with(columnNames, new Derived(derived.derivation, List.of(), derived.ownTime, derived.traits), backfillMs);
         }
 
         public CreateQuery withColumnNames(List<String> names) {
@@ -108,12 +109,17 @@ public sealed interface Statement
 
         public ResultSchema results() {
             return ResultSchema.of(stored(), columnNames)
-                    .with(OwnTime.of(plan, schema, () -> Objects.requireNonNull(derived).ownTime));
+                    .with(OwnTime.of(plan, schema, () -> Objects.requireNonNull(derived).ownTime), RowTraits.of(plan, traitsRead()));
+        }
+
+        /** Null unless it reads results. */
+        public @Nullable RowTraits traitsRead() {
+            return derived == null ? null : derived.traits;
         }
     }
 
     /** How the stream of a query over results is made, and those of its inputs that the statement itself defines. */
-    record Derived(Derivation derivation, List<CreateQuery> subqueries, OwnTime ownTime) {}
+    record Derived(Derivation derivation, List<CreateQuery> subqueries, OwnTime ownTime, RowTraits traits) {}
 
     record JoinedTable(Name name, Schema schema) {}
 

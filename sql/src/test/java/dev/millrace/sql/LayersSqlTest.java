@@ -18,7 +18,8 @@ final class LayersSqlTest {
             CREATE STREAM s (k INT, kw DOUBLE, tag VARCHAR); CREATE TABLE t (k INT PRIMARY KEY, zone VARCHAR); \
             CREATE STREAM m (ts TIMESTAMP, k INT, kw DOUBLE, WATERMARK FOR ts AS ts); \
             CREATE QUERY a AS SELECT k, SUM(kw) AS kw FROM TUMBLE(s, accepted_at, INTERVAL '1' SECOND) GROUP BY window_end, k; \
-            CREATE QUERY b AS SELECT k, MAX(tag) AS tag, window_end AS at FROM TUMBLE(s, accepted_at, INTERVAL '1500 ms') GROUP BY window_end, k;
+            CREATE QUERY b AS SELECT k, MAX(tag) AS tag, window_end AS at FROM TUMBLE(s, accepted_at, INTERVAL '1500 ms') GROUP BY window_end, k; \
+            CREATE QUERY c AS SELECT k, MAX(tag) AS tag, window_end AS at FROM TUMBLE(s, accepted_at, INTERVAL '1' SECOND) GROUP BY window_end, k;
             """;
 
     @Test
@@ -35,7 +36,7 @@ final class LayersSqlTest {
     @Test
     void aJoinGivesItsKeyOnceAndTakesAnEndUnderAnotherName() {
         Statement.CreateQuery join =
-                compile("SELECT * FROM a JOIN b ON b.at = a.window_end AND b.k = a.k AND kw > b.k JOIN t USING (k)");
+                compile("SELECT * FROM a JOIN c b ON b.at = a.window_end AND b.k = a.k AND kw > b.k JOIN t USING (k)");
         assertThat(join.columnNames()).containsExactly("k", "kw", "tag", "at", "zone");
         assertThat(join.derived().derivation().joins())
                 .containsExactly(new Derivation.Join(false, List.of(new Derivation.Key(0, 1, 1))));
@@ -55,9 +56,10 @@ final class LayersSqlTest {
             SELECT k FROM a UNION ALL SELECT k, tag FROM b | 27 | has 2 columns, and the first has 1
             SELECT k FROM a UNION ALL SELECT tag FROM b | 27 | cannot give both INT and VARCHAR
             SELECT k FROM a UNION ALL SELECT k FROM b LIMIT 1 | 27 | cannot have ORDER BY or LIMIT
-            SELECT kw FROM a JOIN b USING (k) | 18 | add window_end to USING
+            SELECT kw FROM a JOIN c USING (k) | 18 | add window_end to USING
+            SELECT kw FROM a JOIN b USING (k) | 18 | give both sides one slide
             SELECT kw FROM a JOIN b USING (window_end, tag) | 44 | both sides of the join need a column
-            SELECT k FROM a JOIN b USING (window_end) | 8 | more than one source has a column
+            SELECT k FROM a JOIN c USING (window_end) | 8 | more than one source has a column
             SELECT kw FROM a JOIN a USING (window_end) | 23 | two sources are named
             SELECT kw FROM a FULL JOIN b USING (window_end) | 18 | FULL JOIN is not supported
             SELECT kw FROM a LEFT JOIN b ON at = a.window_end AND kw > 1 | 18 | takes only equalities

@@ -1,5 +1,7 @@
 package dev.millrace.cli.run;
 
+import dev.millrace.sql.plan.Notices;
+import java.util.Optional;
 import dev.millrace.cli.CommandFailure;
 import dev.millrace.cli.input.Progress;
 import dev.millrace.cli.output.Terminal;
@@ -85,6 +87,11 @@ final class Trial {
     /** Returns why any queries stopped, and gives the other things that the user should know to {@code notes}. */
     List<String> run(Output output, BooleanSupplier readerHasGone, Progress progress, Consumer<String> notes)
             throws IOException {
+        for (ResultShape shape : shapes) {
+            Optional.ofNullable(Notices.about(shape.query()))
+                    .filter(notice -> !shape.query().name().isInternal())
+                    .ifPresent(notice -> notes.accept(shape.query().name().written() + ": " + notice));
+        }
         MarkedResults marked = new MarkedResults();
         Replay replay = new Replay(script, shapes, streams, startsAt, endsAt, window -> {
             if (shown.containsKey(window.shape().query().name().key())) {

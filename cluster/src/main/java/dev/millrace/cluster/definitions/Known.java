@@ -1,5 +1,6 @@
 package dev.millrace.cluster.definitions;
 
+import dev.millrace.sql.plan.RowTraits;
 import dev.millrace.cluster.view.Catalog;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.QueryInfo;
@@ -37,12 +38,14 @@ final class Known implements Cohorts {
 
     /** Of the derived streams that have been asked about. Layers may share their inputs many times over. */
     private final Map<Integer, OwnTime> ownTimes = new HashMap<>();
+    private final Map<Integer, RowTraits> traits = new HashMap<>();
 
     private final Set<Long> stopped = new HashSet<>();
     private final Map<String, QueryInfo> understudies = new HashMap<>();
     private final String occasion;
     private final int level;
     private final long eighthBeganAt;
+    private final long ninthBeganAt;
     private boolean readCohorts;
     private boolean readStreams;
     private boolean readQueries;
@@ -53,6 +56,7 @@ final class Known implements Cohorts {
         this.occasion = occasion;
         level = view.level();
         eighthBeganAt = view.rulesChangedAt(Edition.EIGHTH);
+        ninthBeganAt = view.rulesChangedAt(Edition.NINTH);
         catalog.stops().forEach(stop -> stopped.add(stop.queryId()));
         view.derived().all().forEach(stream -> derivations.put(stream.streamId(), stream.plan()));
         if (!derivations.isEmpty()) {
@@ -82,7 +86,7 @@ final class Known implements Cohorts {
         QueryInfo newest = newestOf(name);
         return newest == null || (newest.isDropped() && newest.ending() == QueryInfo.Ending.DROPPED)
                 ? null
-                : ResultSchema.of(planOf(newest), newest.columnNames()).with(ownTimeOf(newest));
+                : ResultSchema.of(planOf(newest), newest.columnNames()).with(ownTimeOf(newest), traitsOf(newest));
     }
 
     /** A reader has stored which of its inputs' columns may have absences. A replacement under it may have brought more. */
@@ -137,6 +141,22 @@ final class Known implements Cohorts {
         return Objects.requireNonNull(ownTimes.get(streamId));
     }
 
+    private RowTraits traitsOf(QueryInfo query) {
+        int streamId = query.registration().streamId();
+        Derivation derivation = derivations.get(streamId);
+        if (derivation != null && !traits.containsKey(streamId)) {
+            // As above, the first entry ends a recursion.
+            traits.put(streamId, RowTraits.plain(derivation.inputs().get(0).cadence()));
+            traits.put(streamId, RowTraits.of(derivation, derivation.inputs().stream().map(this::traitsOf).toList()));
+        }
+        return RowTraits.of(query.registration().wholePlan(), traits.get(streamId));
+    }
+
+    private RowTraits traitsOf(Derivation.Input input) {
+        QueryInfo query = newestOf(input.query());
+        return query == null ? RowTraits.plain(input.cadence()) : traitsOf(query);
+    }
+
     @Override
     public int level() {
         return level;
@@ -144,13 +164,13 @@ final class Known implements Cohorts {
 
     @Override
     public int levelOfRunning(Name alarm) {
-        boolean isOlder = level >= EIGHTH
-                && catalog.lives(alarm).stream()
-                        .anyMatch(life -> !life.isDropped()
-                                && !stopped.contains(life.id())
-                                && life.registration().startsAt() <= eighthBeganAt);
-        readCohorts |= isOlder;
-        return isOlder ? EIGHTH - 1 : level;
+        int planned = catalog.lives(alarm).stream()
+                .filter(life -> !life.isDropped() && !stopped.contains(life.id()))
+                .mapToLong(life -> life.registration().startsAt())
+                .mapToInt(start -> start <= eighthBeganAt ? EIGHTH - 1 : start <= ninthBeganAt ? EIGHTH : level)
+                .reduce(level, Math::min);
+        readCohorts |= planned < level;
+        return planned;
     }
 
     @Override

@@ -366,7 +366,7 @@ public final class SqlRequests {
             Statement statement = statements.get(position);
             if ((statement instanceof Statement.Guarded guarded ? guarded.statement() : statement)
                     instanceof Statement.CreateQuery query) {
-                newQueries.add(new NewQuery(position, query.name(), Notices.about(query.plan())));
+                newQueries.add(new NewQuery(position, query.name(), Notices.about(query)));
             }
         }
         return newQueries;

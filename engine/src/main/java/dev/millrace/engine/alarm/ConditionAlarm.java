@@ -388,6 +388,31 @@ abstract class ConditionAlarm implements Alarm {
         }
     }
 
+    final boolean isAwaited(KeyState state, Readings readings, int row, boolean raises) {
+        return state.isRaised() ? !raises && judge.meets(rule.clear(), readings, row) : raises;
+    }
+
+    /** A hold with no reading to judge goes on, and its change is marked. */
+    final void judgeHoldsAgain(Readings block, long end) {
+        for (KeyState state : keysOnHold()) {
+            if (state.reading.length() == 0) {
+                state.holdHasGap = true;
+                continue;
+            }
+            block.begin(end);
+            block.add(new ByteReader(state.reading));
+            if (isAwaited(state, block, 0, judge.meets(rule.raise(), block, 0))) {
+                state.report = judge.report(rule, block, 0);
+                recount(state);
+            } else {
+                breakHold(state);
+                state.holdHasGap = false;
+            }
+        }
+        // They belong to no new record.
+        judge.takeFaults();
+    }
+
     /** The key's state, which is new if it had none. */
     KeyState keep(Key key) {
         KeyState state = states.get(key);

@@ -130,26 +130,9 @@ public final class RecordAlarm extends ConditionAlarm {
         }
     }
 
-    /** A hold with no reading to judge goes on, and its change is marked. */
     @Override
     public void judgeHoldsAgain(Readings block) {
-        for (KeyState state : keysOnHold()) {
-            if (state.reading.length() == 0) {
-                state.holdHasGap = true;
-                continue;
-            }
-            block.begin(resumedAt);
-            block.add(new ByteReader(state.reading));
-            if (isAwaited(state, block, 0, judge.meets(rule.raise(), block, 0))) {
-                state.report = judge.report(rule, block, 0);
-                recount(state);
-            } else {
-                breakHold(state);
-                state.holdHasGap = false;
-            }
-        }
-        // They belong to no new record.
-        judge.takeFaults();
+        judgeHoldsAgain(block, resumedAt);
     }
 
     @Override
@@ -240,10 +223,6 @@ public final class RecordAlarm extends ConditionAlarm {
     @Override
     void readOwn(ByteReader in) {
         newest.read(Math.toIntExact(keyChanges.readAndGetNext(in)), in);
-    }
-
-    private boolean isAwaited(KeyState state, Readings readings, int row, boolean raises) {
-        return state.isRaised() ? !raises && judge.meets(rule.clear(), readings, row) : raises;
     }
 
     /** Whether the reading would begin or break a hold, or change the key, if it came now. */

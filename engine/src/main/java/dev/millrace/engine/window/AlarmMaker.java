@@ -1,5 +1,6 @@
 package dev.millrace.engine.window;
 
+import dev.millrace.engine.alarm.RowAlarm;
 import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.alarm.Alarm;
 import dev.millrace.engine.alarm.Changes;
@@ -102,6 +103,8 @@ public final class AlarmMaker {
             return rule.measured() == null
                     ? new CountAlarm(rule, readingsFor(plan), judge, doubtsOf(query, plan, false))
                     : new MeasuredCountAlarm(rule, readingsFor(plan), judge, doubtsOf(query, plan, false));
+        } else if (plan.rule() instanceof AlarmRule.OnRows) {
+            return new RowAlarm(plan, query, readingsFor(plan), judge, filter, log);
         } else if (plan.source() instanceof QueryPlan.Windowed) {
             return new WindowAlarm(plan, query, readingsFor(plan), judge, filter, log);
         }

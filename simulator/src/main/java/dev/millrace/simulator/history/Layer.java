@@ -77,6 +77,27 @@ public record Layer(
                         .replace(" AS ids", " + " + revision + " AS ids");
     }
 
+    /** A join needs that. If its sides have two, each is first added up in windows of this layer's lengths. */
+    public Layer onOneSlide() {
+        if (commonSlideMs() > 0) {
+            return this;
+        }
+        List<Layer> sides = inputs.stream()
+                .map(input -> new Layer(null, Kind.ROLLUP, List.of(input), stream, slideMs, sizeMs, constant))
+                .toList();
+        return new Layer(name, kind, sides, stream, slideMs, sizeMs, constant);
+    }
+
+    /** That of the windows in which a readable layer has rows, or 0 if it has several. */
+    private long commonSlideMs() {
+        if (kind == Kind.ALERT) {
+            return 1;
+        } else if (kind == Kind.BASE || kind == Kind.ROLLUP) {
+            return slideMs;
+        }
+        return inputs.stream().mapToLong(Layer::commonSlideMs).reduce((one, other) -> one == other ? one : 0).orElseThrow();
+    }
+
     public List<Layer> named() {
         return Stream.concat(
                         inputs.stream().flatMap(input -> input.named().stream()),

@@ -144,7 +144,8 @@ final class Layerer {
         if (kind != Layer.Kind.FILTER && kind != Layer.Kind.ROLLUP) {
             inputs.add(draw(dice.between(0, depth - 1), dice.chance(0.5)));
         }
-        return layer(named, kind, inputs);
+        Layer drawn = layer(named, kind, inputs);
+        return kind == Layer.Kind.JOIN || kind == Layer.Kind.LEFT_JOIN ? drawn.onOneSlide() : drawn;
     }
 
     private Layer layer(boolean named, Layer.Kind kind, List<Layer> inputs) {

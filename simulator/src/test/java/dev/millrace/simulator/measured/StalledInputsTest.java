@@ -59,7 +59,7 @@ final class StalledInputsTest {
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             TUMBLE(s, accepted_at, INTERVAL '1' SECOND) RAISE WHEN AVG(kw) > 7
             means RAISE WHEN kw > 7
-            (SELECT kw FROM (SELECT kw FROM means WHERE kw > 7)) RAISE WHEN kw > 7
+            (SELECT kw FROM (SELECT kw FROM means WHERE kw > 7)) RAISE WHEN kw > 7 CLEAR WHEN FALSE
             TUMBLE(readings, window_end, INTERVAL '1' SECOND) RAISE WHEN AVG(kw) > 7
             """)
     void aShortEventInAStallIsRaisedOrToldAsALoss(String rule) {

@@ -8,8 +8,13 @@ import org.jspecify.annotations.Nullable;
  * When an alarm raises and clears. Its expressions are over a <em>reading</em>: a result row of the alarm's source, whose
  * first {@link #keyCount} columns are the key.
  */
-public sealed interface AlarmRule permits AlarmRule.OnCondition, AlarmRule.OnSilence, AlarmRule.OnRaised {
+public sealed interface AlarmRule permits AlarmRule.OnCondition, AlarmRule.OnSilence, AlarmRule.OnRaised, AlarmRule.OnRows {
     int keyCount();
+
+    /** Null for a silence. */
+    default @Nullable OnCondition conditions() {
+        return this instanceof OnCondition own ? own : null;
+    }
 
     /** The measurement time that the timers follow, or null for the time at which the reading is given. */
     @Nullable
@@ -37,6 +42,23 @@ public sealed interface AlarmRule permits AlarmRule.OnCondition, AlarmRule.OnSil
      * conditions have a measured time, two last columns have the {@code at} of those changes, and whether it is only the watermark's.
      */
     record OnRaised(OnCondition conditions) implements AlarmRule {
+        @Override
+        public int keyCount() {
+            return conditions.keyCount();
+        }
+
+        @Override
+        public @Nullable Measured measured() {
+            return null;
+        }
+    }
+
+    /**
+     * Conditions on results whose rows come {@linkplain Rhythm.Kind#RECORDS at any time}, so that a window without one says nothing. It needs level 9.
+     *
+     * @param stampColumn the reading's column that has its time, by which each key's rows are sorted. With {@link Rhythm#NO_STAMP}, that is its window's end
+     */
+    record OnRows(OnCondition conditions, int stampColumn) implements AlarmRule {
         @Override
         public int keyCount() {
             return conditions.keyCount();

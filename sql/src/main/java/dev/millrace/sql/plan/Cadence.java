@@ -1,5 +1,6 @@
 package dev.millrace.sql.plan;
 
+import java.util.List;
 import dev.millrace.records.Watermark;
 import java.math.BigInteger;
 import java.util.concurrent.TimeUnit;
@@ -12,6 +13,16 @@ public record Cadence(long slideMs, long sizeMs, Timing timing) {
         return plan.source() instanceof QueryPlan.Windowed windowed
                 ? new Cadence(windowed.slideMs(), windowed.sizeMs(), windowed.timing())
                 : OF_RECORDS;
+    }
+
+    /** Tumbling windows on a derived stream that end wherever any of these does. */
+    public static Cadence ofUnion(List<Cadence> branches) {
+        List<Cadence> all = branches.stream().map(Cadence::overResults).distinct().toList();
+        if (all.size() == 1) {
+            return all.get(0);
+        }
+        long grainMs = all.stream().mapToLong(Cadence::grainMs).reduce(0, Cadence::commonGrain);
+        return new Cadence(grainMs, grainMs, Timing.PLAIN).overResults();
     }
 
     /** Whether each window holds the rows of one instant of arrival. No window that a query writes is that short. */

@@ -1,5 +1,6 @@
 package dev.millrace.sql.plan;
 
+import dev.millrace.sql.Statement;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,16 @@ public final class Notices {
             + " for keys that may never report, use RAISE WHEN SILENT FOR ... EXPECTING";
 
     private Notices() {}
+
+    public static @Nullable String about(Statement.CreateQuery query) {
+        if (query.plan() instanceof QueryPlan.Alarm alarm) {
+            AlarmRule.OnCondition rule = alarm.rule() instanceof AlarmRule.OnRaised ? null : alarm.rule().conditions();
+            String misfit = rule == null ? null : new AlarmFit(alarm.source(), rule, query.traitsRead()).notice();
+            return misfit != null ? misfit : about(alarm);
+        }
+        // A count of a join's pairs is a rank or a number of partners, and not of a key's records.
+        return query.derived() == null || query.derived().derivation().joins().isEmpty() ? about(query.plan()) : null;
+    }
 
     public static @Nullable String about(QueryPlan plan) {
         if (!(plan.source() instanceof QueryPlan.Windowed windows)) {
@@ -64,9 +75,7 @@ public final class Notices {
     }
 
     private static boolean isCount(Expr ofGroupRow, QueryPlan.Windowed windows) {
-        int aggregate = ofGroupRow instanceof Expr.Input input
-                ? input.index() - 2 - windows.keys().size()
-                : -1;
-        return aggregate >= 0 && windows.aggregates().get(aggregate).kind().isCount();
+        Aggregate aggregate = windows.aggregateIn(ofGroupRow);
+        return aggregate != null && aggregate.kind().isCount();
     }
 }

@@ -66,10 +66,18 @@ public sealed interface QueryPlan
             List<Expr> outputs,
             @Nullable Ranking ranking)
             implements QueryPlan {
+        /** In the group row. */
+        public static final int FIRST_KEY = 2;
 
         @Override
         public Doubt doubt() {
             return Doubt.IN_PLACE;
+        }
+
+        /** Null unless the expression is just an aggregate's column of the group row. */
+        public @Nullable Aggregate aggregateIn(Expr ofGroupRow) {
+            int at = ofGroupRow instanceof Expr.Input input ? input.index() - FIRST_KEY - keys.size() : -1;
+            return at < 0 ? null : aggregates.get(at);
         }
 
         /** The different arguments of the aggregates that must keep each distinct value. */
@@ -160,8 +168,8 @@ public sealed interface QueryPlan
         public List<ColumnType> resultTypes() {
             List<ColumnType> types = new ArrayList<>(source.resultTypes().subList(0, rule.keyCount()));
             types.addAll(List.of(ColumnType.VARCHAR, ColumnType.TIMESTAMP, ColumnType.TIMESTAMP));
-            if ((rule instanceof AlarmRule.OnRaised counts ? counts.conditions() : rule)
-                    instanceof AlarmRule.OnCondition conditions) {
+            AlarmRule.OnCondition conditions = rule.conditions();
+            if (conditions != null) {
                 conditions.report().forEach(reported -> types.add(reported.type()));
             }
             if (givesReasons()) {

@@ -1,5 +1,6 @@
 package dev.millrace.sql.plan;
 
+import java.util.Objects;
 import dev.millrace.records.Column;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.Name;
@@ -30,6 +31,7 @@ public record ResultSchema(
         List<Flavour> flavours,
         List<Integer> absentColumns,
         OwnTime ownTime,
+        RowTraits traits,
         @Nullable Integer alarmKeys,
         @Nullable Watermark changeTime) {
     private static final Expr WINDOW_END = new Expr.Input(1, ColumnType.TIMESTAMP);
@@ -37,7 +39,7 @@ public record ResultSchema(
     /** What release 0.2.0 took the checksum of. */
     record Summed(List<Column> columns, Cadence cadence, List<Integer> endColumns, List<Integer> nullColumns) {}
 
-    /** A plan alone does not say whether its rows have a time of their own, so this gives them none. */
+    /** A plan alone does not say whether its rows have a time of their own, or other traits, so this gives them none. */
     public static ResultSchema of(StoredPlan stored, List<String> columnNames) {
         QueryPlan plan = stored.plan();
         List<ColumnType> types = plan instanceof QueryPlan.Latest ? List.of() : plan.resultTypes();
@@ -56,13 +58,14 @@ public record ResultSchema(
                         .boxed()
                         .toList(),
                 OwnTime.NONE,
+                RowTraits.plain(Cadence.of(plan)),
                 plan instanceof QueryPlan.Alarm alarm ? alarm.rule().keyCount() : null,
                 changeTimeOf(plan));
     }
 
-    public ResultSchema with(OwnTime time) {
+    public ResultSchema with(OwnTime time, RowTraits ofRows) {
         return new ResultSchema(
-                columns, cadence, endColumns, nullColumns, flavours, absentColumns, time, alarmKeys, changeTime);
+                columns, cadence, endColumns, nullColumns, flavours, absentColumns, time, ofRows, alarmKeys, changeTime);
     }
 
     /** The log holds it, so it leaves out which names are quoted, as release 0.2.0 did. Only flavours that were stored add to it. */
@@ -83,7 +86,7 @@ public record ResultSchema(
             return null;
         }
         AlarmRule.Measured measured =
-                (alarm.rule() instanceof AlarmRule.OnRaised counts ? counts.conditions() : alarm.rule()).measured();
+                Objects.<AlarmRule>requireNonNullElse(alarm.rule().conditions(), alarm.rule()).measured();
         return measured == null ? null : measured.watermark();
     }
 

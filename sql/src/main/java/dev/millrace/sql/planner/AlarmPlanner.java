@@ -1,5 +1,9 @@
 package dev.millrace.sql.planner;
 
+import dev.millrace.sql.Cohorts;
+import dev.millrace.sql.plan.AlarmFit;
+import dev.millrace.sql.plan.Rhythm;
+import dev.millrace.sql.plan.RowTraits;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.Limits;
 import dev.millrace.records.Name;
@@ -55,6 +59,11 @@ final class AlarmPlanner {
     /** Whether the conditions are on each row of some results. */
     private final boolean onRows;
 
+    /** Null unless it reads results. */
+    private final @Nullable RowTraits read;
+
+    private int stampColumn = Rhythm.NO_STAMP;
+
     private final DistinctNames names = new DistinctNames();
     private final List<Expr> keys = new ArrayList<>();
     private final List<Expr> report = new ArrayList<>();
@@ -69,6 +78,7 @@ final class AlarmPlanner {
         from = new FromClause(origin, tables, budget);
         windowed = alarm.source().window() != null || origin.derived() != null;
         onRows = from.columns.inheritedCadence() != null && !hasAggregate(alarm);
+        read = origin.traits();
     }
 
     QueryPlan.Alarm plan() {
@@ -76,6 +86,9 @@ final class AlarmPlanner {
                 name -> names.reserve(name, "is a column of every alarm; give this one another with AS"));
         alarm.keys.forEach(this::addKey);
         CHANGE_COLUMNS.forEach(names::addReserved);
+        if (onRows && letsRowsStand()) {
+            readStamp();
+        }
         Expr filter = from.bindFilter(alarm.where, alarm.start);
         AlarmRule rule = alarm.silence != null ? planSilence() : planConditions();
         int reasons = reasonCountOf(planOf(filter, rule));
@@ -84,6 +97,46 @@ final class AlarmPlanner {
             addName(names.unused("reason"), alarm.start);
         }
         return planOf(filter, rule);
+    }
+
+    /** Gives the rule that suits the rows which the alarm reads, or refuses one that those could never satisfy. */
+    QueryPlan.Alarm fitted(QueryPlan.Alarm plan) {
+        if (read == null || !(plan.rule() instanceof AlarmRule.OnCondition rule)) {
+            return plan;
+        }
+        AlarmFit fit = new AlarmFit(plan.source(), rule, read);
+        refuse(fit.obstacleToClearing());
+        if (letsRowsStand() && (onRows || (fit.needsRowsToHold() && !fit.judgesEmptyWindows()))) {
+            return new QueryPlan.Alarm(plan.source(), new AlarmRule.OnRows(rule, stampColumn));
+        } else if (readsRecords() && onRows && fit.needsRowsToHold()) {
+            refuse("FOR over rows that come at any time needs level 9; run 'millrace upgrade finalize' first");
+        }
+        refuse(fit.obstacleOnWindows());
+        return plan;
+    }
+
+    private void refuse(@Nullable String obstacle) {
+        if (obstacle != null) {
+            throw SqlErrors.bad(alarm.raise.start, obstacle);
+        }
+    }
+
+    private boolean readsRecords() {
+        return read != null && read.rhythm().kind() == Rhythm.Kind.RECORDS && alarm.source().window() == null;
+    }
+
+    private boolean letsRowsStand() {
+        return readsRecords() && budget.level() >= Cohorts.NINTH;
+    }
+
+    /** It follows the alarm's key among the source's keys, which puts each key's rows in order. */
+    private void readStamp() {
+        int column = Objects.requireNonNull(read).rhythm().stampColumn();
+        if (column != Rhythm.NO_STAMP) {
+            Expr stamp = new Expr.Input(column, ColumnType.TIMESTAMP);
+            from.grouping.addKey(stamp, alarm.start);
+            stampColumn = ((Expr.Input) toReading(stamp, alarm.start)).index();
+        }
     }
 
     /** The fewest that will do, so that an alarm which needs no more than a stored one has the same plan, and can replace it. */

@@ -1,5 +1,7 @@
 package dev.millrace.sql.planner;
 
+import dev.millrace.sql.plan.RowTraits;
+import dev.millrace.sql.plan.Rhythm;
 import dev.millrace.records.Column;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.Limits;
@@ -30,6 +32,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Plans the derived stream of one FROM clause: one query's results, a UNION ALL, or a join of windows with equal ends. */
 final class Derivations {
+    private static final String ONE_SLIDE =
+            "; give both sides one slide first: add the shorter windows up, as in TUMBLE(quarters, window_end, INTERVAL '1' HOUR), or let"
+                    + " the longer ones slide, as in HOP(stream, time, INTERVAL '15' MINUTE, INTERVAL '1' HOUR)";
+
     private final List<Branch> inputs;
     private final List<Derivation.Join> joins = new ArrayList<>();
     private final List<Expr> conditions = new ArrayList<>();
@@ -40,7 +46,7 @@ final class Derivations {
     Derivations(List<Branch> union, @Nullable Name qualifier, PlanBudget budget) {
         this.budget = budget;
         inputs = new ArrayList<>(union);
-        cadence = commonCadence(union);
+        cadence = Cadence.ofUnion(union.stream().map(branch -> branch.schema().cadence()).toList());
         if (cadence.isOfRecords()) {
             columns.nameArrival();
         }
@@ -87,30 +93,49 @@ final class Derivations {
                 conditions.add(conjunct);
             }
         }
+        joins.add(new Derivation.Join(isOuter, List.copyOf(keys)));
         if (!byEnd) {
             throw SqlErrors.bad(
                     join.start,
-                    "results are joined window by window: add window_end to USING, or equate the two in ON");
+                    traits().skipsWindows()
+                            ? "results are joined only where their windows end together" + ONE_SLIDE
+                            : "results are joined window by window: add window_end to USING, or equate the two in ON");
         }
-        joins.add(new Derivation.Join(isOuter, List.copyOf(keys)));
+    }
+
+    /**
+     * Refuses a join that would leave some of an input's windows out, though no other window holds their rows.
+     *
+     * @param maySample an alarm may judge only the windows that end together, if they do so evenly
+     */
+    void requireWholeTime(JoinContext join, boolean maySample) {
+        Rhythm last = inputs.get(inputs.size() - 1).schema().traits().rhythm();
+        if (traitsOfInputs().stream().anyMatch(input -> input.rhythm().commonEnds(last) == null)) {
+            throw SqlErrors.bad(join.start, "a join pairs only windows that end together, and these seldom or never end together" + ONE_SLIDE);
+        } else if (traits().skipsWindows() && !maySample) {
+            throw SqlErrors.bad(join.start, "a join pairs only windows that end together, so it would leave out the others" + ONE_SLIDE);
+        }
     }
 
     Origin origin(List<JoinContext> tableJoins, boolean hasOwnWindow, Token place) {
+        return origin(tableJoins, hasOwnWindow ? null : cadence, place);
+    }
+
+    /** For an alarm with no window of its own. It judges only the windows in which a join can have rows. */
+    Origin originOfAlarm(List<JoinContext> tableJoins, Token place) {
+        Rhythm rhythm = traits().rhythm();
+        boolean isJoinOfWindows = !joins.isEmpty() && rhythm.kind() == Rhythm.Kind.WINDOWS;
+        return origin(tableJoins, isJoinOfWindows ? rhythm.windows().overResults() : cadence, place);
+    }
+
+    private Origin origin(List<JoinContext> tableJoins, @Nullable Cadence inherited, Token place) {
         Schema schema = columns.schema();
         RequestPlanner.checkCount(
                 schema.columns().size(),
                 Limits.COLUMNS,
                 "columns in the results that a query reads, with 2 more, and 1 for each input",
                 place);
-        Derivation derivation = new Derivation(
-                inputs.stream()
-                        .map(input -> new Derivation.Input(
-                                input.query(),
-                                input.checksum(),
-                                input.schema().columns().size(),
-                                input.schema().cadence()))
-                        .toList(),
-                List.copyOf(joins));
+        Derivation derivation = derivation();
         String cohort = inputs.stream()
                 .map(input -> Cohorts.labelOf(input.query()))
                 .max(Comparator.naturalOrder())
@@ -127,7 +152,7 @@ final class Derivations {
                         new StreamColumns.OfResults(
                                 columns,
                                 List.copyOf(conditions),
-                                hasOwnWindow ? null : cadence,
+                                inherited,
                                 cadence.slideMs(),
                                 ownTime)),
                 tableJoins,
@@ -136,7 +161,28 @@ final class Derivations {
                         inputs.stream()
                                 .flatMap(input -> Stream.ofNullable(input.subquery()))
                                 .toList(),
-                        ownTime));
+                        ownTime,
+                        RowTraits.of(derivation, traitsOfInputs())));
+    }
+
+    private Derivation derivation() {
+        return new Derivation(
+                inputs.stream()
+                        .map(input -> new Derivation.Input(
+                                input.query(),
+                                input.checksum(),
+                                input.schema().columns().size(),
+                                input.schema().cadence()))
+                        .toList(),
+                List.copyOf(joins));
+    }
+
+    private RowTraits traits() {
+        return RowTraits.of(derivation(), traitsOfInputs());
+    }
+
+    private List<RowTraits> traitsOfInputs() {
+        return inputs.stream().map(input -> input.schema().traits()).toList();
     }
 
     /** The equality names the end of an input that an earlier LEFT JOIN may have left NULL. */
@@ -213,7 +259,7 @@ final class Derivations {
                 .flatMap(branch -> branch.schema().absentColumns().stream())
                 .distinct()
                 .toList();
-        return new ResultSchema(columns, first.cadence(), ends, nulls, flavours, absent, first.ownTime(), null, null);
+        return new ResultSchema(columns, first.cadence(), ends, nulls, flavours, absent, first.ownTime(), first.traits(), null, null);
     }
 
     private static Flavour flavourOf(List<Branch> union, int column, ColumnType type) {
@@ -225,16 +271,4 @@ final class Derivations {
                         .toList());
     }
 
-    /** Tumbling windows that end wherever a window of any branch does. */
-    private static Cadence commonCadence(List<Branch> union) {
-        List<Cadence> all = union.stream()
-                .map(branch -> branch.schema().cadence().overResults())
-                .distinct()
-                .toList();
-        if (all.size() == 1) {
-            return all.get(0);
-        }
-        long grainMs = all.stream().mapToLong(Cadence::grainMs).reduce(0, Cadence::commonGrain);
-        return new Cadence(grainMs, grainMs, Timing.PLAIN).overResults();
-    }
 }

@@ -50,22 +50,27 @@ final class ExpressionBinder extends SqlBaseVisitor<Expr> {
         if (++treeDepth > StatementReader.MAX_TREE_DEPTH) {
             throw SqlErrors.tooDeep(expression.start);
         }
-        if (expression.getParent() instanceof SqlParser.ItemContext item) {
-            checkAlias(item);
-        }
         Expr expr = expression.accept(this);
+        if (expression.getParent() instanceof SqlParser.ItemContext item && item.name() != null && item.AS() == null) {
+            checkBareAlias(item, expr);
+        }
         terms.add(0, expr, expression.start);
         treeDepth--;
         return expr;
     }
 
-    /** To PostgreSQL these two words are tests. */
-    private static void checkAlias(SqlParser.ItemContext item) {
-        if (item.name() != null
-                && item.AS() == null
-                && Set.of("ISNULL", "NOTNULL").contains(Tokens.keyword(item.stop))) {
+    /** Elsewhere these words are tests, or the unit of a number that is added to a time. */
+    private static void checkBareAlias(SqlParser.ItemContext item, Expr value) {
+        String word = Tokens.keyword(item.stop);
+        Token last = item.condition().stop;
+        if (Set.of("ISNULL", "NOTNULL").contains(word)) {
+            throw SqlErrors.bad(item.stop, word + " is not supported; write IS NULL or IS NOT NULL");
+        } else if (item.stop.getType() == SqlLexer.UNIT
+                && last.getType() == SqlLexer.INTEGER
+                && value.type() == ColumnType.TIMESTAMP) {
             throw SqlErrors.bad(
-                    item.stop, Tokens.keyword(item.stop) + " is not supported; write IS NULL or IS NOT NULL");
+                    item.stop,
+                    "this would add milliseconds, and name the column " + word + "; write INTERVAL '" + last.getText() + "' " + word);
         }
     }
 
@@ -364,7 +369,7 @@ final class ExpressionBinder extends SqlBaseVisitor<Expr> {
     }
 
     private Expr bindLag(SqlParser.CallContext call) {
-        if (!clause.allowsLag()) {
+        if (!clause.allowsLag() && !(scope instanceof ReadBinder)) {
             throw SqlErrors.bad(
                     call.start, "LAG cannot be used in " + clause.description + "; select it in a subquery");
         }

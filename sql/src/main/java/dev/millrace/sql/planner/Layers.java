@@ -1,5 +1,8 @@
 package dev.millrace.sql.planner;
 
+import dev.millrace.sql.syntax.ForeignJoins;
+import dev.millrace.records.ColumnType;
+import dev.millrace.sql.plan.RowTraits;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
 import dev.millrace.records.Name;
@@ -67,7 +70,7 @@ final class Layers {
                     .with(OwnTime.of(
                             plan,
                             origin.columns().schema(),
-                            () -> Objects.requireNonNull(origin.derived()).ownTime()));
+                            () -> Objects.requireNonNull(origin.derived()).ownTime()), RowTraits.of(plan, origin.traits()));
         }
 
         Statement.CreateQuery as(Name name, int line, String text, long retentionMs, boolean replaces) {
@@ -158,7 +161,7 @@ final class Layers {
         }
         origin = needsOwnStream(alarm, origin) ? origin.inCohort(ALARMS) : origin;
         AlarmPlanner planner = new AlarmPlanner(alarm, origin, streams::tableOf, budget);
-        QueryPlan plan = planner.plan();
+        QueryPlan plan = planner.fitted(planner.plan());
         Series series = planner.series();
         if (series != null && !(plan.source() instanceof QueryPlan.Windowed)) {
             throw SqlErrors.bad(
@@ -195,8 +198,28 @@ final class Layers {
                 && MergedSubquery.onlyFilters(select)
                 && select.item().stream().anyMatch(Sequences::areIn)
                 && select.item().stream().noneMatch(MergedSubquery::lagsByArrival);
-        return plan(
+        Planned planned = plan(
                 select, lagsByStamp || wantsMeasuredTime(select.source(), origin) ? origin.mergedIfPossible() : origin);
+        if (!seeksRepeatsByStamp(select, planned)) {
+            return planned;
+        }
+        Origin merged = origin.merged().get();
+        if (merged == null) {
+            throw SqlErrors.bad(
+                    select.start,
+                    "DISTINCT over these results would keep a repeat that arrives later; read the stream itself, or one subquery that only filters it");
+        }
+        return plan(select, merged);
+    }
+
+    /** Whether it is a DISTINCT of a time over records that come as they arrive, whose windows would hold only the repeats of one instant. */
+    private static boolean seeksRepeatsByStamp(SelectContext select, Planned planned) {
+        return select.DISTINCT() != null
+                && select.source().window() == null
+                && hasOwnTime(planned.origin)
+                && planned.plan.resultTypes().contains(ColumnType.TIMESTAMP)
+                && !MergedSubquery.namesABound(select)
+                && planned.columnNames.stream().noneMatch(StreamColumns.ACCEPTED_AT::equalsIgnoreCase);
     }
 
     /** Whether it puts a window on rows that have a measured time, and does not ask for their arrival. */
@@ -386,6 +409,9 @@ final class Layers {
                     source.start,
                     "RAISED can be read only by CREATE ALARM ... ON, or by a SELECT that is sent by itself");
         }
+        if (alias != null && !joins.isEmpty()) {
+            ForeignJoins.check(alias);
+        }
         RelationContext first = source.window() != null ? source.window().relation() : source.relation();
         int ofResults = (int)
                 joins.stream().takeWhile(join -> isResults(join.relation())).count();
@@ -401,13 +427,18 @@ final class Layers {
         if (!isResults(first)) {
             return ofStream(first.name(), alias, joins);
         }
+        boolean judgesPairs = source.getParent() instanceof AlarmContext && source.window() == null;
         List<Branch> branches = resultsOf(first);
         Derivations derived = new Derivations(
                 ofResults == 0 ? branches : List.of(asOne(branches)), qualifierOf(first, alias), budget);
         for (JoinContext join : joins.subList(0, ofResults)) {
             derived.join(join, asOne(resultsOf(join.relation())), qualifierOf(join.relation(), join.alias));
+            derived.requireWholeTime(join, judgesPairs);
         }
-        Origin origin = derived.origin(joins.subList(ofResults, joins.size()), source.window() != null, source.start);
+        List<JoinContext> tableJoins = joins.subList(ofResults, joins.size());
+        Origin origin = judgesPairs
+                ? derived.originOfAlarm(tableJoins, source.start)
+                : derived.origin(tableJoins, source.window() != null, source.start);
         return ofResults > 0 || branches.size() > 1
                 ? origin
                 : origin.orMerged(() -> merged(branches.get(0), qualifierOf(first, alias), joins));

@@ -1,5 +1,6 @@
 package dev.millrace.sql.planner;
 
+import dev.millrace.sql.plan.RowTraits;
 import dev.millrace.records.Name;
 import dev.millrace.sql.Statement;
 import dev.millrace.sql.syntax.SqlParser.JoinContext;
@@ -28,6 +29,12 @@ record Origin(
             List<JoinContext> tableJoins,
             Statement.@Nullable Derived derived) {
         this(stream, qualifier, columns, tableJoins, derived, () -> null);
+    }
+
+    /** Null unless the stream is derived. */
+    @Nullable
+    RowTraits traits() {
+        return derived == null ? null : derived.traits();
     }
 
     Origin orMerged(Supplier<@Nullable Origin> other) {

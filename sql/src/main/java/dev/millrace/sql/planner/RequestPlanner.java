@@ -267,7 +267,7 @@ public final class RequestPlanner {
                                     budget)
                             .respelling(spelling))
                     .as(name, statement.start.getLine(), text, retentionMs, replaces);
-            query = planner.plan(streams, firstLevel, UnaryOperator.identity());
+            query = planAtOrAbove(firstLevel, planner);
             Cohorts.Inputs running = goesOn ? cohorts.inputsOfRunning(name) : null;
             if (running != null) {
                 query = onRunningInputs(query, statement, planner, running, firstLevel);
@@ -299,6 +299,19 @@ public final class RequestPlanner {
         }
         resultsByKey.put(name.key(), query::results);
         return query.backfilling(backfillMs);
+    }
+
+    /** An older alarm's replacement may need a later rule. Whoever applies it then finds whether it can still take over. */
+    private Statement.CreateQuery planAtOrAbove(int level, Planner planner) {
+        try {
+            return planner.plan(streams, level, UnaryOperator.identity());
+        } catch (MillraceException refusal) {
+            if (level >= cohorts.level()) {
+                throw refusal;
+            }
+            budget.startStatement();
+            return planner.plan(streams, cohorts.level(), UnaryOperator.identity());
+        }
     }
 
     /** By an earlier statement of this request. */

@@ -80,6 +80,10 @@ final class SyntaxErrors {
             if (UNSUPPORTED.contains(word)) {
                 return SqlErrors.bad(suspect, word + " is not supported");
             }
+            MillraceException foreignJoin = ForeignJoins.at(suspect, tokens);
+            if (foreignJoin != null) {
+                return foreignJoin;
+            }
         }
         String what = found.getType() == Token.EOF ? "end of the statement" : SqlErrors.quote(found.getText());
         String message = "unexpected " + what + " after " + SqlErrors.quote(previous.getText());

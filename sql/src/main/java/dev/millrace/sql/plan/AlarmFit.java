@@ -1,0 +1,146 @@
+package dev.millrace.sql.plan;
+
+import java.util.Objects;
+import dev.millrace.records.ColumnType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Whether an alarm's conditions can be met by the rows that reach it. */
+public final class AlarmFit {
+    private static final String WITHOUT_THE_TEST =
+            "put the alarm on a query or a window without that test, or write RAISE WHEN COUNT(*) > 0 to clear a key in any window that has no row for it";
+
+    private final QueryPlan source;
+    private final AlarmRule.OnCondition rule;
+    private final @Nullable RowTraits read;
+    private final Screen screen;
+
+    /** @param read those of its stream, if that is derived */
+    public AlarmFit(QueryPlan source, AlarmRule.OnCondition rule, @Nullable RowTraits read) {
+        this.source = source;
+        this.rule = rule;
+        this.read = read;
+        screen = Screen.of(source, read == null ? null : read.screen());
+    }
+
+    /** Whether it has a hold that only rows can keep up, so that each window without one would break it. */
+    public boolean needsRowsToHold() {
+        return triggers().anyMatch(trigger -> trigger.holdMs() > 0 && !emptyMayMeet(trigger));
+    }
+
+    public boolean judgesEmptyWindows() {
+        return triggers().anyMatch(this::emptyMayMeet);
+    }
+
+    /** Why the alarm could not do what it says on windows, if so. */
+    public @Nullable String obstacleOnWindows() {
+        Rhythm.Kind kind = Rhythm.of(source, read == null ? null : read.rhythm()).kind();
+        boolean comeAnyTime = kind == Rhythm.Kind.RECORDS || Cadence.of(source).isOfRecords();
+        if (read == null || (kind == Rhythm.Kind.WINDOWS && !comeAnyTime)) {
+            return null;
+        } else if (comeAnyTime) {
+            return needsRowsToHold()
+                    ? "these rows come at any time, so an empty window would break the hold of FOR; leave out the aggregates, or put the"
+                            + " alarm on a TUMBLE of them, with windows that are long enough to have a row"
+                    : null;
+        }
+        // A silence with a hold may be meant for short windows, if the alarm itself chose them.
+        boolean choseWindows = read.rhythm().kind() == Rhythm.Kind.WINDOWS && rule.raise().holdMs() > 0;
+        return needsRowsToHold() || (emptyMayMeet(rule.raise()) && !choseWindows)
+                ? "these results have different slides, or a longer one than the alarm, so some of its windows never have a key's row: that"
+                        + " would break the hold of FOR, or pass for silence; give them all one slide, as with TUMBLE(results, window_end, ...)"
+                : null;
+    }
+
+    /** Why a key could never clear, if a test of results is the cause. */
+    public @Nullable String obstacleToClearing() {
+        return screen.testsResults() && isKeptFromClearing()
+                ? "this alarm could never clear, since a HAVING or WHERE under it leaves out every row that would clear a key; "
+                        + WITHOUT_THE_TEST
+                : null;
+    }
+
+    /** For an alarm that is accepted, since it may be meant so. */
+    @Nullable
+    String notice() {
+        if (isKeptFromClearing()) {
+            return "WHERE hides every record that would clear a key, so only CLEAR ALARM can; move that test into RAISE WHEN";
+        } else if (read == null) {
+            return null;
+        } else if (read.skipsWindows()) {
+            return "the join pairs only windows that end together, so this alarm never sees the others of the side with the shorter slide;"
+                    + " to judge them all, give both sides one slide";
+        }
+        return mayStayRaised()
+                ? "a HAVING, WHERE or LIMIT under this alarm can leave out a row that would clear a key, which then stays raised; "
+                        + WITHOUT_THE_TEST
+                : null;
+    }
+
+    private boolean isKeptFromClearing() {
+        List<Expr> passed = screen.tests().stream().map(Screen.Test::condition).toList();
+        return !passed.isEmpty()
+                && !emptyMayMeet(rule.clear())
+                && !mayClear(passed, List.of())
+                && mayClear(List.of(), List.of());
+    }
+
+    private boolean mayStayRaised() {
+        if (!mayClear(List.of(), List.of())) {
+            // A key may be meant to stay raised until it is cleared by hand, but then CLEAR WHEN would say so.
+            return !rule.clear().condition().equals(Literals.FALSE) && Objects.requireNonNull(read).screen().testsResults();
+        }
+        return !emptyMayMeet(rule.clear())
+                && (screen.hidesMore()
+                        || screen.tests().stream()
+                                .filter(test -> test.ofResults() && readsAValue(test.condition()))
+                                .anyMatch(test -> mayClear(List.of(), List.of(test.condition()))));
+    }
+
+    private boolean mayClear(List<Expr> met, List<Expr> unmet) {
+        return Truth.isPossible(
+                with(met, rule.clear().condition()), with(unmet, rule.raise().condition()));
+    }
+
+    /** One that the conditions judge, and not a part of the key. */
+    private boolean readsAValue(Expr test) {
+        return ValueParts.readingsIn(test)
+                .filter(column -> column instanceof Expr.Input input && input.index() >= rule.keyCount())
+                .anyMatch(column -> triggers()
+                        .flatMap(trigger -> ValueParts.readingsIn(trigger.condition()))
+                        .anyMatch(column::equals));
+    }
+
+    private boolean emptyMayMeet(AlarmRule.Trigger trigger) {
+        return source instanceof QueryPlan.Windowed windows
+                && !windows.aggregates().isEmpty()
+                && Truth.isPossible(List.of(whenEmpty(trigger.condition(), windows)), List.of());
+    }
+
+    private static Expr whenEmpty(Expr expr, QueryPlan.Windowed windows) {
+        if (expr instanceof Expr.Call call) {
+            List<Expr> operands = new ArrayList<>();
+            for (Expr operand : call.operands()) {
+                operands.add(whenEmpty(operand, windows));
+            }
+            return new Expr.Call(call.operator(), operands, call.type());
+        }
+        Aggregate aggregate = expr instanceof Expr.Input input
+                ? windows.aggregateIn(windows.outputs().get(input.index()))
+                : null;
+        if (aggregate == null) {
+            return expr;
+        }
+        return aggregate.kind().isCount() ? new Expr.LongLiteral(0, ColumnType.BIGINT) : new Expr.NullLiteral(expr.type());
+    }
+
+    private Stream<AlarmRule.Trigger> triggers() {
+        return Stream.of(rule.raise(), rule.clear());
+    }
+
+    private static List<Expr> with(List<Expr> conditions, Expr another) {
+        return Stream.concat(Stream.of(another), conditions.stream()).toList();
+    }
+}

@@ -1,0 +1,163 @@
+package dev.millrace.sql.plan;
+
+import dev.millrace.records.ColumnType;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.IntSupplier;
+
+/**
+ * Finds whether any row could give some conditions the truth values that are wanted. Each value that they compare is taken for an unknown of
+ * its own, and is tried as NULL, at each of its constants and between them. So only a no is sure.
+ */
+final class Truth {
+    /** In this order AND is the least of its operands, and OR the greatest. */
+    private static final int FALSE = 0;
+
+    private static final int NULL = 1;
+    private static final int TRUE = 2;
+
+    private static final int MOST_STEPS = 50_000;
+    private static final Expr ZERO = new Expr.LongLiteral(0, ColumnType.BIGINT);
+
+    private static final Set<Operator> MAY_TURN_NULL = EnumSet.of(
+            Operator.AND,
+            Operator.OR,
+            Operator.IS_NULL,
+            Operator.CASE,
+            Operator.COALESCE,
+            Operator.NULLIF,
+            Operator.FUNCTION);
+
+    private static final class Unknown {
+        final NavigableSet<Expr> constants = new TreeSet<>(Truth::order);
+
+        /** -1 for NULL. Otherwise the constants have the odd places, in order. */
+        int place = -1;
+    }
+
+    private final Map<Expr, Unknown> unknowns = new LinkedHashMap<>();
+    private int steps;
+
+    private Truth() {}
+
+    /** Whether one row might meet all of the first conditions, and none of the others. */
+    static boolean isPossible(List<Expr> met, List<Expr> unmet) {
+        Truth truth = new Truth();
+        List<IntSupplier> wanted = met.stream().map(truth::compile).toList();
+        List<IntSupplier> unwanted = unmet.stream().map(truth::compile).toList();
+        do {
+            if (truth.steps > MOST_STEPS
+                    || (wanted.stream().allMatch(value -> value.getAsInt() == TRUE)
+                            && unwanted.stream().noneMatch(value -> value.getAsInt() == TRUE))) {
+                return true;
+            }
+        } while (truth.tryNext());
+        return truth.steps > MOST_STEPS;
+    }
+
+    private boolean tryNext() {
+        steps++;
+        for (Unknown unknown : unknowns.values()) {
+            if (unknown.place++ < 2 * unknown.constants.size()) {
+                return true;
+            }
+            unknown.place = -1;
+        }
+        return false;
+    }
+
+    private IntSupplier compile(Expr condition) {
+        if (!(condition instanceof Expr.Call call)) {
+            return compare(Operator.GREATER, condition, ZERO);
+        }
+        List<Expr> operands = call.operands();
+        Expr first = operands.isEmpty() ? call : operands.get(0);
+        List<IntSupplier> parts = new ArrayList<>();
+        switch (call.operator()) {
+            case AND, OR, NOT -> operands.forEach(operand -> parts.add(compile(operand)));
+            case IN -> operands.stream().skip(1).forEach(each -> parts.add(compare(Operator.EQUAL, first, each)));
+            case IS_NULL -> {
+                if (isNull(first) || Literals.isLiteral(first)) {
+                    return () -> isNull(first) ? TRUE : FALSE;
+                }
+                Unknown unknown = unknownFor(first);
+                return () -> unknown.place < 0 ? TRUE : FALSE;
+            }
+            default -> {
+                return call.operator().isComparison()
+                        ? compare(call.operator(), first, operands.get(1))
+                        : compare(Operator.GREATER, call, ZERO);
+            }
+        }
+        return () -> connect(call.operator(), parts);
+    }
+
+    private static int connect(Operator connective, List<IntSupplier> parts) {
+        int value = connective == Operator.AND ? TRUE : FALSE;
+        for (IntSupplier part : parts) {
+            value = connective == Operator.AND ? Math.min(value, part.getAsInt()) : Math.max(value, part.getAsInt());
+        }
+        return connective == Operator.NOT ? TRUE - value : value;
+    }
+
+    private IntSupplier compare(Operator comparison, Expr left, Expr right) {
+        if (isNull(left) || isNull(right)) {
+            return () -> NULL;
+        } else if (!Literals.isLiteral(right)) {
+            return compare(comparison, new Expr.Call(Operator.SUBTRACT, List.of(left, right), ColumnType.DOUBLE), ZERO);
+        } else if (Literals.isLiteral(left)) {
+            int value = comparison.holdsFor(order(left, right)) ? TRUE : FALSE;
+            return () -> value;
+        } else if (left.type().heldAsLong()
+                && right instanceof Expr.LongLiteral bound
+                && bound.value() < Long.MAX_VALUE
+                && (comparison == Operator.GREATER || comparison == Operator.LESS_OR_EQUAL)) {
+            // No integer lies between this bound and the next.
+            return compare(
+                    comparison == Operator.GREATER ? Operator.GREATER_OR_EQUAL : Operator.LESS,
+                    left,
+                    new Expr.LongLiteral(bound.value() + 1, bound.type()));
+        }
+        Unknown unknown = unknownFor(left);
+        unknown.constants.add(right);
+        return () -> {
+            steps += unknown.constants.size();
+            if (unknown.place < 0 || steps > MOST_STEPS) {
+                // Past the limit the answer is a yes, whatever this says.
+                return NULL;
+            }
+            int constantsPlace = 2 * unknown.constants.headSet(right).size() + 1;
+            return comparison.holdsFor(Integer.compare(unknown.place, constantsPlace)) ? TRUE : FALSE;
+        };
+    }
+
+    private Unknown unknownFor(Expr value) {
+        return unknowns.computeIfAbsent(value, unseen -> new Unknown());
+    }
+
+    private static boolean isNull(Expr value) {
+        return value instanceof Expr.NullLiteral
+                || (value instanceof Expr.Call call
+                        && !MAY_TURN_NULL.contains(call.operator())
+                        && call.operands().stream().anyMatch(Truth::isNull));
+    }
+
+    private static int order(Expr one, Expr other) {
+        return one instanceof Expr.TextLiteral text
+                ? text.value().compareTo(((Expr.TextLiteral) other).value())
+                : numberIn(one).compareTo(numberIn(other));
+    }
+
+    private static BigDecimal numberIn(Expr literal) {
+        return literal instanceof Expr.LongLiteral integer
+                ? BigDecimal.valueOf(integer.value())
+                : new BigDecimal(((Expr.DoubleLiteral) literal).value());
+    }
+}

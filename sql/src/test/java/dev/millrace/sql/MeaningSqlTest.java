@@ -1,0 +1,111 @@
+package dev.millrace.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import dev.millrace.records.MillraceException;
+import dev.millrace.sql.plan.Notices;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A statement that could not give what was meant is refused, and one that is much like it, and can, is not. */
+final class MeaningSqlTest {
+    private static final String GIVEN = """
+            CREATE STREAM s (ts TIMESTAMP, k INT, v DOUBLE, WATERMARK FOR ts AS ts);
+            CREATE TABLE t (k INT PRIMARY KEY, live BOOLEAN);
+            CREATE STREAM anti (k INT);
+            CREATE QUERY quarter AS SELECT k, AVG(v) AS q FROM TUMBLE(s, ts, INTERVAL '15' MINUTE) GROUP BY window_end, k;
+            CREATE QUERY hour AS SELECT k, AVG(v) AS h FROM TUMBLE(s, ts, INTERVAL '1' HOUR) GROUP BY window_end, k;
+            CREATE QUERY shifted AS SELECT k FROM TUMBLE(s, ts, INTERVAL '1' HOUR, INTERVAL '7' MINUTE) GROUP BY window_end, k;
+            CREATE QUERY rolling AS SELECT k, AVG(v) AS r FROM HOP(s, ts, INTERVAL '1' MINUTE, INTERVAL '1' HOUR) GROUP BY window_end, k;
+            CREATE QUERY so_far AS SELECT k FROM CUMULATE(s, ts, INTERVAL '1' HOUR, INTERVAL '1' DAY, 'Europe/Paris') GROUP BY window_end, k;
+            CREATE QUERY day AS SELECT k FROM TUMBLE(s, ts, INTERVAL '1' DAY, 'Europe/Paris') GROUP BY window_end, k;
+            CREATE QUERY hot AS SELECT k, AVG(v) AS v, COUNT(*) AS n FROM TUMBLE(s, ts, INTERVAL '1' HOUR) GROUP BY window_end, k HAVING AVG(v) > 500;
+            CREATE QUERY busy AS SELECT k, AVG(v) AS v, COUNT(*) AS n FROM TUMBLE(s, ts, INTERVAL '1' HOUR) GROUP BY window_end, k HAVING COUNT(*) >= 3;
+            CREATE QUERY once AS SELECT DISTINCT k, ts, v FROM s;
+            """;
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            QUERY x AS SELECT k FROM s ANTI JOIN t USING (k) | refused | b.key IS NULL
+            QUERY x AS SELECT k FROM s LEFT ANTI JOIN t USING (k) | refused | ANTI JOIN is not supported
+            QUERY x AS SELECT k FROM s a ANTI JOIN t USING (k) | refused | ANTI JOIN is not supported
+            QUERY x AS SELECT k FROM s semi JOIN t USING (k) | refused | SEMI JOIN is not supported
+            QUERY x AS SELECT k FROM s ASOF LEFT JOIN t USING (k) | refused | LAST_VALUE
+            QUERY x AS SELECT k FROM s OUTER JOIN t USING (k) | refused | use JOIN or LEFT JOIN
+            QUERY x AS SELECT k FROM s NATURAL LEFT JOIN t USING (k) | refused | NATURAL JOIN is not supported
+            QUERY x AS SELECT * FROM (SELECT k FROM hour ANTI JOIN hot USING (window_end, k)) | refused | ANTI JOIN
+            ALARM x ON s ANTI JOIN t USING (k) RAISE WHEN v > 1 | refused | ANTI JOIN
+            QUERY x AS SELECT k FROM s AS anti JOIN t USING (k) | accepted |
+            QUERY x AS SELECT k FROM s "anti" JOIN t USING (k) | accepted |
+            QUERY x AS SELECT 1.5, lt.k FROM s lt JOIN t USING (k) | accepted |
+            QUERY x AS SELECT k FROM anti JOIN t USING (k) | accepted |
+            QUERY x AS SELECT k FROM s LEFT OUTER JOIN t USING (k) | accepted |
+            QUERY x AS SELECT k FROM quarter JOIN hour USING (window_end, k) | refused | one slide
+            QUERY x AS SELECT q FROM hour JOIN quarter ON hour.window_end = quarter.window_end | refused | one slide
+            QUERY x AS SELECT k FROM quarter LEFT JOIN hour USING (window_end, k) | refused | one slide
+            QUERY x AS SELECT k FROM hour JOIN shifted USING (window_end, k) | refused | one slide
+            QUERY x AS SELECT k FROM hour JOIN day USING (window_end, k) | refused | one slide
+            QUERY x AS SELECT k FROM once JOIN hour USING (window_end, k) | refused | one slide
+            QUERY x AS SELECT q FROM quarter a JOIN hour b ON a.window_end > b.window_start AND a.window_end <= b.window_end | refused | one slide
+            QUERY x AS SELECT k FROM rolling JOIN hour USING (window_end, k) | accepted |
+            QUERY x AS SELECT k FROM (SELECT * FROM rolling WHERE r > 1) JOIN hour USING (window_end, k) | accepted |
+            QUERY x AS SELECT k FROM so_far JOIN day USING (window_end, k) | accepted |
+            QUERY x AS SELECT k FROM so_far JOIN hour USING (window_end, k) | accepted |
+            QUERY x AS SELECT k FROM (SELECT k FROM TUMBLE(quarter, window_end, INTERVAL '1' HOUR) GROUP BY window_end, k) JOIN hour USING (window_end, k) | accepted |
+            QUERY x AS SELECT a.k FROM hour a JOIN hour b ON a.window_end = b.window_end AND a.h <= b.h GROUP BY a.window_end, a.k HAVING COUNT(*) <= 3 | accepted |
+            ALARM x ON quarter JOIN hour USING (window_end, k) PER k RAISE WHEN q > h FOR 1 HOUR | told | one slide
+            ALARM x ON quarter LEFT JOIN hour USING (window_end, k) PER k RAISE WHEN q > h FOR 1 HOUR | refused | one slide
+            ALARM x ON hour JOIN shifted USING (window_end, k) PER k RAISE WHEN h > 1 | refused | never end together
+            ALARM x ON TUMBLE(hour, window_end, INTERVAL '1' MINUTE) PER k RAISE WHEN MAX(h) > 1 FOR 2 HOURS | refused | one slide
+            ALARM x ON TUMBLE(hour, window_end, INTERVAL '1' MINUTE) RAISE WHEN COUNT(*) = 0 FOR 2 HOURS | told | from its first record
+            ALARM x ON hot PER k RAISE WHEN v > 500 | refused | could never clear
+            ALARM x ON hot PER k RAISE WHEN v > 800 CLEAR WHEN v < 400 | refused | could never clear
+            ALARM x ON hot PER k RAISE WHEN MAX(v) >= 100 | refused | could never clear
+            ALARM x ON (SELECT k, v AS w FROM hot) JOIN hour USING (window_end, k) PER k RAISE WHEN w > 500 | refused | could never clear
+            ALARM x ON busy PER k RAISE WHEN n > 2 | refused | could never clear
+            ALARM x ON (SELECT * FROM hour WHERE h NOT BETWEEN 1 AND 9) PER k RAISE WHEN h < 1 OR h > 9 | refused | could never clear
+            ALARM x ON hot PER k RAISE WHEN v > 800 | told | stays raised
+            ALARM x ON hot PER k RAISE WHEN TRUE | told | stays raised
+            ALARM x ON (SELECT * FROM hour ORDER BY h DESC LIMIT 3) PER k RAISE WHEN h > 5 | told | stays raised
+            ALARM x ON s PER k WHERE v < 207 RAISE WHEN v < 207 | told | WHERE hides every record
+            ALARM x ON hot PER k RAISE WHEN COUNT(*) > 0 | accepted |
+            ALARM x ON hot PER k RAISE WHEN v > 500 CLEAR WHEN FALSE | accepted |
+            ALARM x ON hot PER k RAISE WHEN v < 600 | accepted |
+            ALARM x ON busy PER k RAISE WHEN v > 500 | accepted |
+            ALARM x ON hour PER k WHERE k = 7 RAISE WHEN h > 500 | accepted |
+            ALARM x ON s JOIN t USING (k) PER k WHERE live RAISE WHEN live | accepted |
+            ALARM x ON (SELECT k, v FROM s) PER k RAISE WHEN MAX(v) > 5 FOR 1 MINUTE | refused | leave out the aggregates
+            QUERY x AS SELECT ts + 5 MINUTES FROM s | refused | write INTERVAL '5' MINUTES
+            QUERY x AS SELECT (ts - ts) / 60000 minutes, DATE_TRUNC('day', ts) day FROM s | accepted |
+            QUERY x AS SELECT DISTINCT k, ts FROM (SELECT k, ts FROM s UNION ALL SELECT k, ts FROM s) | refused | a repeat that arrives later
+            QUERY x AS SELECT DISTINCT accepted_at, k, ts FROM (SELECT k, ts FROM s UNION ALL SELECT k, ts FROM s) | accepted |
+            ALARM x ON once PER k RAISE WHEN AVG(v) > 5 FOR 1 MINUTE | accepted |
+            ALARM x ON once PER k RAISE WHEN COUNT(*) > 0 FOR 1 MINUTE | refused | leave out the aggregates
+            """)
+    void itIsRefusedToldOrAccepted(String definition, String verdict, String words) {
+        assertThat(outcomeOf("CREATE " + definition)).startsWith(verdict).contains(Objects.toString(words, ""));
+    }
+
+    @Test
+    void distinctOverAFilterRemovesTheSameRepeatsAsOnTheStream() {
+        assertThat(compile("CREATE QUERY x AS SELECT DISTINCT k, ts FROM (SELECT k, ts FROM s WHERE v > 0)").plan())
+                .isEqualTo(compile("CREATE QUERY x AS SELECT DISTINCT k, ts FROM s WHERE v > 0").plan());
+    }
+
+    private static Statement.CreateQuery compile(String statement) {
+        List<Statement> statements = SqlCompiler.compile(GIVEN + statement, name -> null);
+        return (Statement.CreateQuery) statements.get(statements.size() - 1);
+    }
+
+    private static String outcomeOf(String statement) {
+        try {
+            String notice = Notices.about(compile(statement));
+            return notice == null ? "accepted" : "told: " + notice;
+        } catch (MillraceException refusal) {
+            return "refused: " + refusal.getMessage();
+        }
+    }
+}
