@@ -106,8 +106,14 @@ record AlarmInput(
                 AlarmInput all = of(select, rows, 0, random);
                 yield all.bySlides(key -> key == 0 ? one.slideMs : other.slideMs, one.slideMs != other.slideMs);
             }
-            case LAG -> of("SELECT k, ts, LAG(v) OVER (PARTITION BY k ORDER BY ts) AS v FROM s", lagged(records), 0, random);
-            case DISTINCT -> of("SELECT DISTINCT v, k, ts FROM s", records.stream().distinct().toList(), 0, random);
+            case LAG ->
+                of("SELECT k, ts, LAG(v) OVER (PARTITION BY k ORDER BY ts) AS v FROM s", lagged(records), 0, random);
+            case DISTINCT ->
+                of(
+                        "SELECT DISTINCT v, k, ts FROM s",
+                        records.stream().distinct().toList(),
+                        0,
+                        random);
             case SESSIONS ->
                 of(
                         "SELECT k, window_end AS ended, MAX(v) AS v FROM SESSION(s, ts, INTERVAL '%d ms') GROUP BY window_end, k"
@@ -161,7 +167,9 @@ record AlarmInput(
         }
         long commonMs = left.slideMs
                 * right.slideMs
-                / BigInteger.valueOf(left.slideMs).gcd(BigInteger.valueOf(right.slideMs)).longValue();
+                / BigInteger.valueOf(left.slideMs)
+                        .gcd(BigInteger.valueOf(right.slideMs))
+                        .longValue();
         long slideMs = isOuter ? left.slideMs : commonMs;
         String from = "(%s) a %s JOIN (%s) b USING (window_end, k)"
                 .formatted(left.select(""), isOuter ? "LEFT" : "", right.select(""));

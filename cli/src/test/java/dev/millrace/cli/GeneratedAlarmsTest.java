@@ -39,12 +39,15 @@ final class GeneratedAlarmsTest {
             List<Row> records = records(random, kind == AlarmInput.Kind.DISTINCT);
             AlarmInput input = AlarmInput.draw(kind, records, random);
             PlainAlarm alarm = drawAlarm(input, random);
-            String sql = input.before() + "CREATE ALARM a ON " + input.from() + " PER k " + alarm.sql() + " REPORT k AS same";
+            String sql = input.before() + "CREATE ALARM a ON " + input.from() + " PER k " + alarm.sql()
+                    + " REPORT k AS same";
             for (String fault : faultsOf(run(sql, records, random), input, alarm)) {
                 faults.add("seed " + seed + ": " + sql + ": " + fault);
             }
         }
-        assertThat(faults.stream().limit(3)).as("of %d cases, %d are wrong", CASES, faults.size()).isEmpty();
+        assertThat(faults.stream().limit(3))
+                .as("of %d cases, %d are wrong", CASES, faults.size())
+                .isEmpty();
         assertThat(changesSeen).isGreaterThan(CASES);
     }
 
@@ -117,7 +120,7 @@ final class GeneratedAlarmsTest {
                 Row record = new Row(time, key, random.nextInt(25) == 0 ? null : value);
                 records.addAll(hasRepeats && random.nextInt(4) == 0 ? List.of(record, record) : List.of(record));
                 int unitMs = random.nextBoolean() ? 100 : 1;
-                time += unitMs * (1 + random.nextInt((key == 0 ? 500 : 1500) / unitMs));
+                time += unitMs * (1L + random.nextInt((key == 0 ? 500 : 1500) / unitMs));
                 time += key == 1 && random.nextInt(12) == 0 ? 8_000 : 0;
             }
         }
@@ -126,8 +129,9 @@ final class GeneratedAlarmsTest {
     }
 
     private CommandsTest.Outcome run(String sql, List<Row> records, Random random) throws IOException {
-        String stream = "CREATE STREAM s (ts TIMESTAMP, k INT, v DOUBLE, WATERMARK FOR ts AS ts - INTERVAL '%d' SECOND);"
-                .formatted(random.nextInt(3));
+        String stream =
+                "CREATE STREAM s (ts TIMESTAMP, k INT, v DOUBLE, WATERMARK FOR ts AS ts - INTERVAL '%d' SECOND);"
+                        .formatted(random.nextInt(3));
         String lines = records.stream()
                 .map(row -> row.time() + "," + row.key() + "," + Objects.toString(row.value(), ""))
                 .collect(Collectors.joining("\n", "ts,k,v\n", "\n"));
@@ -148,7 +152,8 @@ final class GeneratedAlarmsTest {
                 .map(line -> line.split(",", -1))
                 .filter(fields -> fields[first].equals(String.valueOf(key)))
                 .filter(fields -> Instant.parse(fields[first + 2]).toEpochMilli() < UNTIL)
-                .map(fields -> fields[first + 1] + " " + Instant.parse(fields[first + 2]).toEpochMilli())
+                .map(fields -> fields[first + 1] + " "
+                        + Instant.parse(fields[first + 2]).toEpochMilli())
                 .toList();
     }
 }

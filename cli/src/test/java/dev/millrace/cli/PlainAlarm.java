@@ -15,9 +15,7 @@ record PlainAlarm(Trigger raise, Trigger clear, boolean isClearWritten) {
     /** With no test, it counts rows, and is met by a window that has one or by one that has none. */
     record Trigger(String condition, @Nullable DoublePredicate test, boolean whenEmpty, long holdMs) {
         boolean isMetBy(@Nullable Row row) {
-            return test == null
-                    ? whenEmpty == (row == null)
-                    : row != null && row.value != null && test.test(row.value);
+            return test == null ? whenEmpty == (row == null) : row != null && row.value != null && test.test(row.value);
         }
 
         String sql() {
@@ -37,7 +35,11 @@ record PlainAlarm(Trigger raise, Trigger clear, boolean isClearWritten) {
         int calm = bound - sign;
         return new PlainAlarm(
                 raise,
-                new Trigger(value + (sign > 0 ? " <= " : " >= ") + calm, v -> sign * v <= sign * calm, false, holdMs(random)),
+                new Trigger(
+                        value + (sign > 0 ? " <= " : " >= ") + calm,
+                        v -> sign * v <= sign * calm,
+                        false,
+                        holdMs(random)),
                 true);
     }
 

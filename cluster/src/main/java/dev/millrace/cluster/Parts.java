@@ -9,6 +9,7 @@ import dev.millrace.cluster.backup.RestoreService;
 import dev.millrace.cluster.consensus.Consensus;
 import dev.millrace.cluster.consensus.RaftConsensus;
 import dev.millrace.cluster.control.Controllers;
+import dev.millrace.cluster.definitions.Outdated;
 import dev.millrace.cluster.definitions.SqlRequests;
 import dev.millrace.cluster.delivery.Delivery;
 import dev.millrace.cluster.derived.Derivers;
@@ -148,17 +149,25 @@ final class Parts {
         sinks = new SinkHost(environment, ticks, delivery, alarms, receivers, this::clusterId);
         timedProducers = log.holdUps().producers();
         slowness = new SlownessMeter(environment, messenger, ticks, log.history()::syncMs);
-        sql = new SqlRequests(
-                environment,
-                ticks,
-                log.history(),
-                new DefinitionTexts(messenger, ticks, sequencer),
-                alarms::readForCluster);
-        administration = new Administration(environment, messenger, ticks, log.history(), sequencer);
+        DefinitionTexts texts = new DefinitionTexts(messenger, ticks, sequencer);
+        Outdated outdated = new Outdated(environment, ticks, texts);
+        sql = new SqlRequests(environment, ticks, log.history(), texts, alarms::readForCluster);
+        administration = new Administration(environment, messenger, ticks, log.history(), sequencer, outdated);
         delays = new DelayMeter(environment.clock());
         eventLog = new EventLog(ticks);
         // They hear each tick in this order.
-        Stream.of(tables, eventLog, admission, ownBatches, combiner, reducer, collector, shards, derivers, sinks)
+        Stream.of(
+                        tables,
+                        eventLog,
+                        admission,
+                        ownBatches,
+                        combiner,
+                        reducer,
+                        collector,
+                        shards,
+                        derivers,
+                        sinks,
+                        outdated)
                 .forEach(ticks::addListener);
 
         consensus = sequencer.start(
@@ -166,7 +175,14 @@ final class Parts {
                 replicated ->
                         new RaftConsensus(environment, messenger, options.join(), options.awaitsInit(), replicated));
         status = new StatusService(
-                environment.loop(), messenger, ticks, sequencer, control, consensus::problem, sinks::runsAnyOn);
+                environment.loop(),
+                messenger,
+                ticks,
+                sequencer,
+                control,
+                consensus::problem,
+                sinks::runsAnyOn,
+                outdated);
         overview = new OverviewService(
                 messenger, environment.clock(), ticks, sequencer, control.reports(), status, shards::takeTallies);
         standings = new StandingChanges(environment, messenger, ticks, starts, consensus);

@@ -1,6 +1,5 @@
 package dev.millrace.sql;
 
-import dev.millrace.sql.plan.RowTraits;
 import dev.millrace.records.Name;
 import dev.millrace.records.Priority;
 import dev.millrace.records.Schema;
@@ -11,6 +10,7 @@ import dev.millrace.sql.plan.Flavour;
 import dev.millrace.sql.plan.OwnTime;
 import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.sql.plan.ResultSchema;
+import dev.millrace.sql.plan.RowTraits;
 import dev.millrace.sql.plan.SinkTarget;
 import dev.millrace.sql.plan.StoredPlan;
 import java.util.List;
@@ -78,7 +78,10 @@ public sealed interface Statement
         public CreateQuery withoutSubqueries() {
             return derived == null
                     ? this
-                    : with(columnNames, new Derived(derived.derivation, List.of(), derived.ownTime, derived.traits), backfillMs);
+                    : with(
+                            columnNames,
+                            new Derived(derived.derivation, List.of(), derived.ownTime, derived.traits),
+                            backfillMs);
         }
 
         public CreateQuery withColumnNames(List<String> names) {
@@ -109,7 +112,9 @@ public sealed interface Statement
 
         public ResultSchema results() {
             return ResultSchema.of(stored(), columnNames)
-                    .with(OwnTime.of(plan, schema, () -> Objects.requireNonNull(derived).ownTime), RowTraits.of(plan, traitsRead()));
+                    .with(
+                            OwnTime.of(plan, schema, () -> Objects.requireNonNull(derived).ownTime),
+                            RowTraits.of(plan, traitsRead()));
         }
 
         /** Null unless it reads results. */

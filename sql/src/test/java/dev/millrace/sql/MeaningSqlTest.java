@@ -2,11 +2,11 @@ package dev.millrace.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.Test;
 import dev.millrace.records.MillraceException;
 import dev.millrace.sql.plan.Notices;
 import java.util.List;
 import java.util.Objects;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -91,8 +91,10 @@ final class MeaningSqlTest {
 
     @Test
     void distinctOverAFilterRemovesTheSameRepeatsAsOnTheStream() {
-        assertThat(compile("CREATE QUERY x AS SELECT DISTINCT k, ts FROM (SELECT k, ts FROM s WHERE v > 0)").plan())
-                .isEqualTo(compile("CREATE QUERY x AS SELECT DISTINCT k, ts FROM s WHERE v > 0").plan());
+        assertThat(compile("CREATE QUERY x AS SELECT DISTINCT k, ts FROM (SELECT k, ts FROM s WHERE v > 0)")
+                        .plan())
+                .isEqualTo(compile("CREATE QUERY x AS SELECT DISTINCT k, ts FROM s WHERE v > 0")
+                        .plan());
     }
 
     private static Statement.CreateQuery compile(String statement) {

@@ -76,7 +76,7 @@ public final class UpgradeCommand {
         if (!(fields.get("outdated") instanceof List<?> outdated) || outdated.isEmpty()) {
             return "";
         }
-        return "These keep a rule that has been corrected, until they are dropped and created at the newest level:\n"
+        return "These go on as they were planned, until they are dropped and created at the newest level:\n"
                 + String.join(
                         "",
                         Json.objects(

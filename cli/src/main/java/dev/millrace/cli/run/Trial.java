@@ -1,18 +1,18 @@
 package dev.millrace.cli.run;
 
-import dev.millrace.sql.plan.Notices;
-import java.util.Optional;
 import dev.millrace.cli.CommandFailure;
 import dev.millrace.cli.input.Progress;
 import dev.millrace.cli.output.Terminal;
 import dev.millrace.engine.table.Joins;
 import dev.millrace.records.Watermark;
+import dev.millrace.sql.plan.Notices;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.access;
 
+import dev.millrace.cluster.definitions.Outdated;
 import dev.millrace.cluster.log.history.TickHistory;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Loop;
@@ -31,12 +32,17 @@ public final class Administration {
     private final Upgrades upgrades;
 
     public Administration(
-            Environment environment, Messenger messenger, TickLink ticks, TickHistory history, Sequencer sequencer) {
+            Environment environment,
+            Messenger messenger,
+            TickLink ticks,
+            TickHistory history,
+            Sequencer sequencer,
+            Outdated outdated) {
         this.history = history;
         loop = environment.loop();
         this.messenger = messenger;
         this.ticks = ticks;
-        upgrades = new Upgrades(environment.clock(), messenger, ticks, environment.newBackgroundQueue());
+        upgrades = new Upgrades(environment.clock(), messenger, ticks, outdated);
         sequencer.checkLevelsWith(upgrades::ifAllSpeak);
         messenger.answer(AuditRequest.class, AuditLog.Page.class, (from, request, reply) -> {
             if (messenger.address().equals(sequencer.leader())) {

@@ -1,9 +1,9 @@
 package dev.millrace.cluster.access;
 
+import dev.millrace.cluster.definitions.Outdated;
 import dev.millrace.cluster.runtime.Build;
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Messenger;
-import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.records.ErrorCode;
@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 public final class Upgrades {
     private static final long REPLY_WITHIN_MS = 2000;
     private static final long FRESH_FOR_MS = 2 * REPLY_WITHIN_MS;
-    private static final int MOST_SEARCHES = 8;
 
     record AskBuild() {}
 
@@ -61,11 +60,11 @@ public final class Upgrades {
     private final Clock clock;
     private final Messenger messenger;
     private final Ticks ticks;
-    private final WorkQueue searches;
+    private final Outdated outdated;
 
-    Upgrades(Clock clock, Messenger messenger, Ticks ticks, WorkQueue searches) {
+    Upgrades(Clock clock, Messenger messenger, Ticks ticks, Outdated outdated) {
         this.clock = clock;
-        this.searches = searches;
+        this.outdated = outdated;
         this.messenger = messenger;
         this.ticks = ticks;
         messenger.answer(AskBuild.class, Build.class, (from, request, reply) -> reply.accept(Build.THIS));
@@ -94,18 +93,12 @@ public final class Upgrades {
     }
 
     private void search(CompletableFuture<Status> reply) {
-        if (searches.size() >= MOST_SEARCHES) {
-            reply.completeExceptionally(
-                    new MillraceException(ErrorCode.UNAVAILABLE, "this node is busy with other such requests"));
-            return;
-        }
-        Outdated.find(
-                ticks.view(),
-                searches,
-                outdated -> askMembers(
-                        nodes -> reply.complete(new Status(ticks.view().level(), nodes, outdated)),
+        outdated.find(
+                found -> askMembers(
+                        nodes -> reply.complete(new Status(ticks.view().level(), nodes, found)),
                         () -> reply.completeExceptionally(new MillraceException(
-                                ErrorCode.UNAVAILABLE, "this node was held up while it asked the others; ask again"))));
+                                ErrorCode.UNAVAILABLE, "this node was held up while it asked the others; ask again"))),
+                reply::completeExceptionally);
     }
 
     private void askMembers(Consumer<List<NodeBuild>> then, Runnable onStale) {

@@ -1,6 +1,5 @@
 package dev.millrace.cluster.definitions;
 
-import dev.millrace.sql.plan.RowTraits;
 import dev.millrace.cluster.view.Catalog;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.QueryInfo;
@@ -14,6 +13,7 @@ import dev.millrace.sql.Cohorts;
 import dev.millrace.sql.plan.Derivation;
 import dev.millrace.sql.plan.OwnTime;
 import dev.millrace.sql.plan.ResultSchema;
+import dev.millrace.sql.plan.RowTraits;
 import dev.millrace.sql.plan.StoredPlan;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -38,6 +38,7 @@ final class Known implements Cohorts {
 
     /** Of the derived streams that have been asked about. Layers may share their inputs many times over. */
     private final Map<Integer, OwnTime> ownTimes = new HashMap<>();
+
     private final Map<Integer, RowTraits> traits = new HashMap<>();
 
     private final Set<Long> stopped = new HashSet<>();
@@ -147,7 +148,11 @@ final class Known implements Cohorts {
         if (derivation != null && !traits.containsKey(streamId)) {
             // As above, the first entry ends a recursion.
             traits.put(streamId, RowTraits.plain(derivation.inputs().get(0).cadence()));
-            traits.put(streamId, RowTraits.of(derivation, derivation.inputs().stream().map(this::traitsOf).toList()));
+            traits.put(
+                    streamId,
+                    RowTraits.of(
+                            derivation,
+                            derivation.inputs().stream().map(this::traitsOf).toList()));
         }
         return RowTraits.of(query.registration().wholePlan(), traits.get(streamId));
     }
@@ -263,7 +268,25 @@ final class Known implements Cohorts {
         return readCohorts;
     }
 
-    private @Nullable QueryInfo newestOf(Name name) {
+    boolean isRunning(QueryInfo query) {
+        return !query.isDropped() && !stopped.contains(query.id());
+    }
+
+    /** Null unless it reads results. */
+    @Nullable
+    Derivation derivationOf(QueryInfo query) {
+        return derivations.get(query.registration().streamId());
+    }
+
+    /** By key, the streams that it or its subqueries read, as they were when it began. */
+    Map<String, Schema> schemasUnder(QueryInfo query) {
+        Map<String, Schema> schemas = new HashMap<>();
+        addInputsOf(query, new HashSet<>(), schemas, new HashSet<>());
+        return schemas;
+    }
+
+    @Nullable
+    QueryInfo newestOf(Name name) {
         readQueries = true;
         List<QueryInfo> lives = catalog.lives(name);
         return lives.isEmpty() ? null : lives.get(lives.size() - 1);

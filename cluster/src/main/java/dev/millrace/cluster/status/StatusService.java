@@ -1,6 +1,7 @@
 package dev.millrace.cluster.status;
 
 import dev.millrace.cluster.control.Controllers;
+import dev.millrace.cluster.definitions.Outdated;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.sequencer.Sequencer;
@@ -39,6 +40,7 @@ public final class StatusService {
     private final Sequencer sequencer;
     private final Controllers control;
     private final Culprits culprits;
+    private final Outdated outdated;
     private final Supplier<@Nullable String> whyNoLeader;
     private final Predicate<String> runsASink;
 
@@ -49,7 +51,9 @@ public final class StatusService {
             Sequencer sequencer,
             Controllers control,
             Supplier<@Nullable String> whyNoLeader,
-            Predicate<String> runsASink) {
+            Predicate<String> runsASink,
+            Outdated outdated) {
+        this.outdated = outdated;
         this.runsASink = runsASink;
         this.whyNoLeader = whyNoLeader;
         this.loop = loop;
@@ -249,6 +253,7 @@ public final class StatusService {
         problems.addAll(sequencer.awaitedSources());
         sequencer.clockProblem().ifPresent(problems::add);
         problems.addAll(StoppedQueries.problems(view.catalog()));
+        problems.addAll(outdated.problems());
         problems.addAll(view.sinks().problems());
         problems.addAll(culprits.problems());
         problems.addAll(culprits.adviceOnStuck(control.stuckForks()));

@@ -1,6 +1,5 @@
 package dev.millrace.engine.window;
 
-import dev.millrace.engine.alarm.RowAlarm;
 import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.alarm.Alarm;
 import dev.millrace.engine.alarm.Changes;
@@ -15,6 +14,7 @@ import dev.millrace.engine.alarm.KeyReviews;
 import dev.millrace.engine.alarm.MeasuredCountAlarm;
 import dev.millrace.engine.alarm.Readings;
 import dev.millrace.engine.alarm.RecordAlarm;
+import dev.millrace.engine.alarm.RowAlarm;
 import dev.millrace.engine.alarm.SilenceAlarm;
 import dev.millrace.engine.alarm.Surroundings;
 import dev.millrace.engine.alarm.WatermarkMoves;

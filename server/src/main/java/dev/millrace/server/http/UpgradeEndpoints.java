@@ -1,7 +1,7 @@
 package dev.millrace.server.http;
 
-import dev.millrace.cluster.access.Outdated;
 import dev.millrace.cluster.access.Upgrades;
+import dev.millrace.cluster.definitions.Outdated;
 import dev.millrace.cluster.runtime.Build;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -95,7 +95,10 @@ public record Layer(
         } else if (kind == Kind.BASE || kind == Kind.ROLLUP) {
             return slideMs;
         }
-        return inputs.stream().mapToLong(Layer::commonSlideMs).reduce((one, other) -> one == other ? one : 0).orElseThrow();
+        return inputs.stream()
+                .mapToLong(Layer::commonSlideMs)
+                .reduce((one, other) -> one == other ? one : 0)
+                .orElseThrow();
     }
 
     public List<Layer> named() {

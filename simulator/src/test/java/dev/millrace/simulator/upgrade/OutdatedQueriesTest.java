@@ -1,38 +1,33 @@
 package dev.millrace.simulator.upgrade;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.millrace.cluster.access.Outdated;
+import dev.millrace.cluster.definitions.Outdated;
 import dev.millrace.cluster.delivery.Cursor;
+import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.records.Notice;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.world.DiskArchive;
 import dev.millrace.simulator.world.World;
-import dev.millrace.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
+/** The statements that made each folder of {@code older-plans} are beside it. */
 final class OutdatedQueriesTest {
+    private static final List<String> OF_LEVEL_EIGHT =
+            List.of("anti", "on_distinct", "on_having", "on_join", "unequal");
+
     @Test
     void aLateNoticeFromBeforeLevelEightStaysAsItWasGiven() throws IOException {
-        World world = new World(2);
-        DiskArchive.read(Path.of("src/test/resources/kept/0.4.0/disks.zip"), world);
-        Site site = new Site(world, Story.STOP_SECOND + 2);
-        site.sql(
-                Site.ADMIN,
-                "CREATE STREAM volts (ts TIMESTAMP, v BIGINT, WATERMARK FOR ts AS accepted_at - INTERVAL '1' SECOND);"
-                        + "CREATE QUERY earlier AS SELECT LAG(v) OVER (ORDER BY ts) AS v FROM volts");
-        Bytes late = Bytes.of("{\"ts\":1700000000000,\"v\":1}".getBytes(StandardCharsets.UTF_8));
-
-        for (int level = 7; level <= 8; level++) {
-            site.await(site.as(Site.ADMIN).ingest("volts", RecordFormat.NDJSON, late, null));
-            world.runFor(3_000);
-            site.await(site.as(Site.ADMIN).finalizeUpgrade());
-        }
+        Site site = levelSeven();
+        ingest(site, "lagged", "{\"ts\":1700000000000,\"v\":1}");
 
         assertThat(site.read(List.of(new Cursor("earlier", 0L))).stream()
                         .flatMap(line -> line.noticeFor("earlier").stream()))
@@ -42,112 +37,134 @@ final class OutdatedQueriesTest {
 
     @Test
     void anOlderAlarmIsReplacedUnderItsOwnRulesUntilItIsCreatedAgain() throws IOException {
-        World world = new World(2);
-        DiskArchive.read(Path.of("src/test/resources/kept/0.4.0/disks.zip"), world);
-        Site site = new Site(world, Story.STOP_SECOND + 2);
+        Site site = levelSeven();
         String alarms = """
-                CREATE OR REPLACE ALARM dark ON RAISED(off) RAISE WHEN COUNT(*) >= @;
-                CREATE OR REPLACE ALARM theft ON TUMBLE(volts, ts, INTERVAL '1' SECOND) PER m RAISE WHEN INCREASE(v) >= @ REPORT MAX_BY(m, v) AS worst;
-                CREATE OR REPLACE ALARM fresh ON volts WHERE TO_TIMESTAMP(v / 7.0) > ts RAISE WHEN v >= @;
-                CREATE OR REPLACE ALARM often ON TUMBLE(off, accepted_at, INTERVAL '1' SECOND) RAISE WHEN COUNT(*) >= @""";
-        site.sql(
-                Site.ADMIN,
-                "CREATE STREAM volts (ts TIMESTAMP, m INT, v BIGINT, WATERMARK FOR ts AS ts);"
-                        + "CREATE ALARM off ON volts PER m RAISE WHEN v < 20;" + alarms.replace("@", "2"));
-        site.await(site.as(Site.ADMIN).finalizeUpgrade());
-        world.runFor(1_000);
+                CREATE OR REPLACE ALARM dark ON RAISED(off) RAISE WHEN COUNT(*) >= 1;
+                CREATE OR REPLACE ALARM theft ON TUMBLE(volts, ts, INTERVAL '1' SECOND) PER m RAISE WHEN INCREASE(v) >= 1 REPORT MAX_BY(m, v) AS worst;
+                CREATE OR REPLACE ALARM fresh ON volts WHERE TO_TIMESTAMP(v / 7.0) > ts RAISE WHEN v >= 1;
+                CREATE OR REPLACE ALARM often ON TUMBLE(off, accepted_at, INTERVAL '1' SECOND) RAISE WHEN COUNT(*) >= 1""";
+        finalizeUpgrade(site);
 
-        site.sql(Site.ADMIN, alarms.replace("@", "1"));
-        assertThat(site.await(site.as(Site.ADMIN).upgradeStatus()).outdated())
-                .map(Outdated.Query::name)
-                .contains("dark", "theft");
+        site.sql(Site.ADMIN, alarms);
+        assertThat(named(site)).contains("dark", "theft", "fresh").doesNotContain("off", "often");
 
-        site.sql(Site.ADMIN, "DROP ALARM dark; DROP ALARM theft;" + alarms.replace("@", "1"));
-        assertThat(site.await(site.as(Site.ADMIN).upgradeStatus()).outdated())
-                .map(Outdated.Query::name)
-                .doesNotContain("dark", "theft");
+        site.sql(Site.ADMIN, "DROP ALARM dark; DROP ALARM theft;" + alarms);
+        assertThat(named(site)).contains("fresh").doesNotContain("dark", "theft");
     }
 
     @Test
     void soIsAnOlderQueryWhoseSubqueriesWouldNowDiffer() throws IOException {
-        World world = new World(2);
-        DiskArchive.read(Path.of("src/test/resources/kept/0.4.0/disks.zip"), world);
-        Site site = new Site(world, Story.STOP_SECOND + 2);
+        Site site = levelSeven();
         String queries = """
-                CREATE OR REPLACE QUERY worst AS SELECT @ * INCREASE(v) AS v, MAX_BY(m, v) AS at_most FROM TUMBLE(volts, ts, INTERVAL '1' SECOND) GROUP BY window_end, m;
-                CREATE OR REPLACE QUERY recent AS SELECT @ * LAG(v) OVER (ORDER BY ts) AS v FROM volts WHERE TO_TIMESTAMP(v / 7.0) > ts""";
-        site.sql(
-                Site.ADMIN,
-                "CREATE STREAM volts (ts TIMESTAMP, m INT, v BIGINT, WATERMARK FOR ts AS accepted_at - INTERVAL '1' SECOND);"
-                        + queries.replace("@", "1"));
-        site.await(site.as(Site.ADMIN).finalizeUpgrade());
+                CREATE OR REPLACE QUERY worst AS SELECT @ * INCREASE(v) AS v, MAX_BY(m, v) AS at_most FROM TUMBLE(totals, ts, INTERVAL '1' SECOND) GROUP BY window_end, m;
+                CREATE OR REPLACE QUERY recent AS SELECT @ * LAG(v) OVER (ORDER BY ts) AS v FROM totals WHERE TO_TIMESTAMP(v / 7.0) > ts""";
+        finalizeUpgrade(site);
 
         for (String factor : List.of("2", "3")) {
             site.sql(Site.ADMIN, queries.replace("@", factor));
-            world.runFor(10_000);
-            assertThat(site.await(site.as(Site.ADMIN).upgradeStatus()).outdated())
-                    .map(Outdated.Query::name)
-                    .contains("worst");
+            site.runFor(10_000);
+            assertThat(named(site)).contains("worst", "recent");
         }
     }
 
     @Test
     void theQueriesThatUseARoundedTimeAreNamedUntilTheyAreCreatedAgain() throws IOException {
-        World world = new World(2);
-        DiskArchive.read(Path.of("src/test/resources/kept/0.4.0/disks.zip"), world);
-        Site site = new Site(world, Story.STOP_SECOND + 2);
-        String plain = "CREATE QUERY plain AS SELECT v FROM volts WHERE TO_TIMESTAMP(x) > ts;";
-        site.sql(Site.ADMIN, """
-                CREATE STREAM volts (ts TIMESTAMP, v BIGINT, x DOUBLE, WATERMARK FOR ts AS ts);
-                CREATE QUERY moved AS SELECT EXTRACT(DAY FROM ts + x * INTERVAL '1' SECOND) AS d FROM volts;
-                CREATE QUERY summed AS SELECT COUNT(*) FILTER (WHERE TO_TIMESTAMP(x) - ts > INTERVAL '1' SECOND) AS n
-                    FROM TUMBLE(volts, ts, INTERVAL '1' SECOND) GROUP BY window_end;
-                CREATE QUERY layered AS SELECT LAG(v) OVER (ORDER BY ts) AS v FROM volts WHERE TO_TIMESTAMP(x) > ts;
-                CREATE ALARM raises ON volts RAISE WHEN TO_TIMESTAMP(x) > ts;
-                CREATE QUERY given AS SELECT TO_TIMESTAMP(x) AS t FROM volts;
-                CREATE QUERY whole AS SELECT v FROM volts WHERE TO_TIMESTAMP(v / 1000.0) > ts + 0.5 * INTERVAL '1' HOUR;
-                CREATE QUERY no_time AS SELECT v FROM volts WHERE CAST(ROUND(x) AS BIGINT) > v;""" + plain);
-        assertThat(site.await(site.as(Site.ADMIN).finalizeUpgrade()).outdated())
-                .filteredOn(query -> query.reason().contains("rounds"))
+        Site site = levelSeven();
+        assertThat(finalizeUpgrade(site))
                 .map(Outdated.Query::name)
-                .containsExactlyInAnyOrder("plain", "moved", "summed", "layered", "raises");
+                .contains("plain", "moved", "summed", "layered", "raises", "scaled", "cut")
+                .doesNotContain("given", "whole", "no_time", "earlier");
 
-        world.runFor(1_000);
-        site.sql(Site.ADMIN, "DROP QUERY plain;" + plain);
+        site.sql(Site.ADMIN, "DROP QUERY plain; CREATE QUERY plain AS SELECT v FROM spans WHERE TO_TIMESTAMP(x) > ts");
 
-        assertThat(site.await(site.as(Site.ADMIN).upgradeStatus()).outdated())
-                .map(Outdated.Query::name)
-                .contains("moved")
-                .doesNotContain("plain");
+        assertThat(named(site)).contains("moved").doesNotContain("plain");
     }
 
-    @KnownBug(value = "H78", shows = "the queries that are named")
-    @Test
-    void soAreThoseWithAScaledIntervalOrAConstantThatWasCut() throws IOException {
-        World world = new World(2);
-        DiskArchive.read(Path.of("src/test/resources/kept/0.4.0/disks.zip"), world);
-        Site site = new Site(world, Story.STOP_SECOND + 2);
-        site.sql(Site.ADMIN, """
-                CREATE STREAM spans (ts TIMESTAMP, t2 TIMESTAMP, x DOUBLE);
-                CREATE QUERY scaled AS SELECT t2 - ts <= x * INTERVAL '1' SECOND AS r FROM spans;
-                CREATE QUERY cut AS SELECT ts - TIMESTAMP '2027-01-01 00:00:00.000400' >= INTERVAL '0' SECOND AS r FROM spans""");
-
-        assertThat(site.await(site.as(Site.ADMIN).finalizeUpgrade()).outdated())
-                .map(Outdated.Query::name)
-                .as("the queries that are named")
-                .contains("scaled", "cut");
+    @ParameterizedTest
+    @CsvSource({"0.1.0,''", "0.2.0,spells steps", "0.3.0,steps", "0.4.0,steps", "0.5.0,''"})
+    void theUpgradesStatusNamesTheQueriesThatKeepACorrectedRule(String release, String names) throws IOException {
+        assertThat(String.join(" ", named(open("kept/" + release, Story.STOP_SECOND + 2))))
+                .isEqualTo(names);
     }
 
     @Test
-    void theUpgradesStatusNamesTheQueriesThatKeepACorrectedRule() throws IOException {
-        World world = new World(2);
-        DiskArchive.read(Path.of("src/test/resources/kept/0.3.0/disks.zip"), world);
-        Site site = new Site(world, Story.STOP_SECOND + 2);
+    void whatWouldNowBeRefusedKeepsRunningAndStatusNamesIt() throws IOException {
+        Site site = open("older-plans/level-8", 17);
+        assertThat(named(site)).isEqualTo(OF_LEVEL_EIGHT);
+        assertThat(finalizeUpgrade(site))
+                .filteredOn(query -> query.reason().contains("would now be refused"))
+                .map(Outdated.Query::name)
+                .containsExactly("anti", "on_having", "unequal");
+        ingest(site, "s", "{\"k\":1}");
 
-        List<String> outdated = site.await(site.as(Site.ADMIN).upgradeStatus()).outdated().stream()
-                .map(query -> query.name() + ": " + query.reason())
+        assertThat(site.read(List.of(new Cursor("anti", 0L)))).hasAtLeastOneElementOfType(ResultLine.Window.class);
+        assertThat(namedByStatus(site)).isEqualTo(OF_LEVEL_EIGHT);
+        site.sql(Site.ADMIN, "CREATE QUERY anti AS SELECT k FROM s ANTI JOIN t USING (k); DROP QUERY unequal");
+        assertThat(namedByStatus(site)).containsExactly("anti", "on_distinct", "on_having", "on_join");
+    }
+
+    @Test
+    void aHoldOverRowsWaitsForTheNewLevelAndANewAlarm() throws IOException {
+        Site site = open("older-plans/level-8", 17);
+        String rule = " ON once PER k RAISE WHEN v > 6 FOR 3 SECONDS";
+        assertThatThrownBy(() -> site.sql(Site.ADMIN, "CREATE ALARM early" + rule))
+                .hasMessageContaining("upgrade finalize");
+        finalizeUpgrade(site);
+
+        assertThatThrownBy(() -> site.sql(Site.ADMIN, "CREATE OR REPLACE ALARM on_distinct" + rule))
+                .hasMessageContaining("DROP and CREATE");
+        site.sql(Site.ADMIN, "CREATE OR REPLACE ALARM on_high ON high PER k RAISE WHEN alarm <> 'cleared'");
+        site.sql(Site.ADMIN, "DROP ALARM on_distinct; CREATE ALARM on_distinct" + rule);
+        assertThat(named(site)).containsExactly("anti", "on_having", "on_join", "unequal");
+    }
+
+    @Test
+    void aReaderIsNamedOnceAReplacementUnderItKeepsItFromClearing() {
+        Site site = new Site(new World(2), 0);
+        String input =
+                "QUERY q AS SELECT MAX(v) AS v FROM TUMBLE(s, accepted_at, INTERVAL '1' SECOND) GROUP BY window_end";
+        site.sql(Site.ADMIN, "CREATE STREAM s (v INT); CREATE " + input + "; CREATE ALARM a ON q RAISE WHEN v > 5");
+
+        for (String having : List.of(" HAVING MAX(v) > 5", "")) {
+            site.sql(Site.ADMIN, "CREATE OR REPLACE " + input + having);
+            site.runFor(8_000);
+            assertThat(namedByStatus(site)).isEqualTo(having.isEmpty() ? List.of() : List.of("a"));
+        }
+    }
+
+    private static Site levelSeven() throws IOException {
+        return open("older-plans/level-7", 17);
+    }
+
+    private static Site open(String folder, long second) throws IOException {
+        World world = new World(2);
+        DiskArchive.read(Path.of("src/test/resources", folder, "disks.zip"), world);
+        return new Site(world, second);
+    }
+
+    private static List<Outdated.Query> finalizeUpgrade(Site site) {
+        List<Outdated.Query> outdated =
+                site.await(site.as(Site.ADMIN).finalizeUpgrade()).outdated();
+        site.runFor(1_000);
+        return outdated;
+    }
+
+    private static void ingest(Site site, String stream, String row) {
+        Bytes body = Bytes.of(row.getBytes(StandardCharsets.UTF_8));
+        site.await(site.as(Site.ADMIN).ingest(stream, RecordFormat.NDJSON, body, null));
+        site.runFor(3_000);
+    }
+
+    private static List<String> named(Site site) {
+        return site.await(site.as(Site.ADMIN).upgradeStatus()).outdated().stream()
+                .map(Outdated.Query::name)
                 .toList();
+    }
 
-        assertThat(outdated).singleElement().asString().startsWith("steps: any INCREASE");
+    private static List<String> namedByStatus(Site site) {
+        return site.await(site.as(Site.ADMIN).status()).problems().stream()
+                .filter(problem -> problem.contains(" is outdated"))
+                .map(problem -> problem.split(" ", -1)[1])
+                .toList();
     }
 }

@@ -45,7 +45,12 @@ final class Survey {
         survey.names("TABLES").forEach(survey::table);
         Stream.of("readings", "history", "imported").forEach(survey::log);
         survey.results();
-        survey.add("problems", site.await(survey.admin().status()).problems());
+        // No release finds its own plans outdated. OutdatedQueriesTest says which a later one finds.
+        survey.add(
+                "problems",
+                site.await(survey.admin().status()).problems().stream()
+                        .filter(problem -> !problem.contains(" is outdated, "))
+                        .toList());
         return survey.lines;
     }
 

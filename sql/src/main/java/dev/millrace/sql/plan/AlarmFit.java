@@ -1,9 +1,9 @@
 package dev.millrace.sql.plan;
 
-import java.util.Objects;
 import dev.millrace.records.ColumnType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +17,7 @@ public final class AlarmFit {
     private final @Nullable RowTraits read;
     private final Screen screen;
 
-    /** @param read those of its stream, if that is derived */
+    /** It takes the traits of the alarm's stream, if that is derived. */
     public AlarmFit(QueryPlan source, AlarmRule.OnCondition rule, @Nullable RowTraits read) {
         this.source = source;
         this.rule = rule;
@@ -36,7 +36,8 @@ public final class AlarmFit {
 
     /** Why the alarm could not do what it says on windows, if so. */
     public @Nullable String obstacleOnWindows() {
-        Rhythm.Kind kind = Rhythm.of(source, read == null ? null : read.rhythm()).kind();
+        Rhythm.Kind kind =
+                Rhythm.of(source, read == null ? null : read.rhythm()).kind();
         boolean comeAnyTime = kind == Rhythm.Kind.RECORDS || Cadence.of(source).isOfRecords();
         if (read == null || (kind == Rhythm.Kind.WINDOWS && !comeAnyTime)) {
             return null;
@@ -47,7 +48,8 @@ public final class AlarmFit {
                     : null;
         }
         // A silence with a hold may be meant for short windows, if the alarm itself chose them.
-        boolean choseWindows = read.rhythm().kind() == Rhythm.Kind.WINDOWS && rule.raise().holdMs() > 0;
+        boolean choseWindows =
+                read.rhythm().kind() == Rhythm.Kind.WINDOWS && rule.raise().holdMs() > 0;
         return needsRowsToHold() || (emptyMayMeet(rule.raise()) && !choseWindows)
                 ? "these results have different slides, or a longer one than the alarm, so some of its windows never have a key's row: that"
                         + " would break the hold of FOR, or pass for silence; give them all one slide, as with TUMBLE(results, window_end, ...)"
@@ -90,7 +92,8 @@ public final class AlarmFit {
     private boolean mayStayRaised() {
         if (!mayClear(List.of(), List.of())) {
             // A key may be meant to stay raised until it is cleared by hand, but then CLEAR WHEN would say so.
-            return !rule.clear().condition().equals(Literals.FALSE) && Objects.requireNonNull(read).screen().testsResults();
+            return !rule.clear().condition().equals(Literals.FALSE)
+                    && Objects.requireNonNull(read).screen().testsResults();
         }
         return !emptyMayMeet(rule.clear())
                 && (screen.hidesMore()
@@ -133,7 +136,9 @@ public final class AlarmFit {
         if (aggregate == null) {
             return expr;
         }
-        return aggregate.kind().isCount() ? new Expr.LongLiteral(0, ColumnType.BIGINT) : new Expr.NullLiteral(expr.type());
+        return aggregate.kind().isCount()
+                ? new Expr.LongLiteral(0, ColumnType.BIGINT)
+                : new Expr.NullLiteral(expr.type());
     }
 
     private Stream<AlarmRule.Trigger> triggers() {

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  * When an alarm raises and clears. Its expressions are over a <em>reading</em>: a result row of the alarm's source, whose
  * first {@link #keyCount} columns are the key.
  */
-public sealed interface AlarmRule permits AlarmRule.OnCondition, AlarmRule.OnSilence, AlarmRule.OnRaised, AlarmRule.OnRows {
+public sealed interface AlarmRule
+        permits AlarmRule.OnCondition, AlarmRule.OnSilence, AlarmRule.OnRaised, AlarmRule.OnRows {
     int keyCount();
 
     /** Null for a silence. */

@@ -1,8 +1,8 @@
 package dev.millrace.sql.plan;
 
-import java.util.List;
 import dev.millrace.records.Watermark;
 import java.math.BigInteger;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** Where a query's windows lie. An alert has a window for each millisecond. */
@@ -17,7 +17,8 @@ public record Cadence(long slideMs, long sizeMs, Timing timing) {
 
     /** Tumbling windows on a derived stream that end wherever any of these does. */
     public static Cadence ofUnion(List<Cadence> branches) {
-        List<Cadence> all = branches.stream().map(Cadence::overResults).distinct().toList();
+        List<Cadence> all =
+                branches.stream().map(Cadence::overResults).distinct().toList();
         if (all.size() == 1) {
             return all.get(0);
         }

@@ -18,7 +18,9 @@ public final class Notices {
 
     public static @Nullable String about(Statement.CreateQuery query) {
         if (query.plan() instanceof QueryPlan.Alarm alarm) {
-            AlarmRule.OnCondition rule = alarm.rule() instanceof AlarmRule.OnRaised ? null : alarm.rule().conditions();
+            AlarmRule.OnCondition rule = alarm.rule() instanceof AlarmRule.OnRaised
+                    ? null
+                    : alarm.rule().conditions();
             String misfit = rule == null ? null : new AlarmFit(alarm.source(), rule, query.traitsRead()).notice();
             return misfit != null ? misfit : about(alarm);
         }

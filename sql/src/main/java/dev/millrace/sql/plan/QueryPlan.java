@@ -324,15 +324,6 @@ public sealed interface QueryPlan
             return addition instanceof CheckedSteps;
         }
 
-        /** Whether it is, or may be, an INCREASE from before release 0.4.0. */
-        public boolean mayHaveUncheckedSteps() {
-            return addition instanceof Lags
-                    || addition instanceof Steps
-                    || addition instanceof WarySteps
-                    || (addition instanceof Lookbacks earlier
-                            && earlier.all.stream().anyMatch(lookback -> lookback.look == Look.BASE));
-        }
-
         /** False only if it is known that no record came before it. */
         public boolean mayJoinLate() {
             return equals(joiningLate());

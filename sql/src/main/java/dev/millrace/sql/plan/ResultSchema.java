@@ -1,6 +1,5 @@
 package dev.millrace.sql.plan;
 
-import java.util.Objects;
 import dev.millrace.records.Column;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.Name;
@@ -8,6 +7,7 @@ import dev.millrace.records.Watermark;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Codec;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +65,16 @@ public record ResultSchema(
 
     public ResultSchema with(OwnTime time, RowTraits ofRows) {
         return new ResultSchema(
-                columns, cadence, endColumns, nullColumns, flavours, absentColumns, time, ofRows, alarmKeys, changeTime);
+                columns,
+                cadence,
+                endColumns,
+                nullColumns,
+                flavours,
+                absentColumns,
+                time,
+                ofRows,
+                alarmKeys,
+                changeTime);
     }
 
     /** The log holds it, so it leaves out which names are quoted, as release 0.2.0 did. Only flavours that were stored add to it. */
@@ -85,8 +94,9 @@ public record ResultSchema(
         if (!(plan instanceof QueryPlan.Alarm alarm)) {
             return null;
         }
-        AlarmRule.Measured measured =
-                Objects.<AlarmRule>requireNonNullElse(alarm.rule().conditions(), alarm.rule()).measured();
+        AlarmRule.Measured measured = Objects.<AlarmRule>requireNonNullElse(
+                        alarm.rule().conditions(), alarm.rule())
+                .measured();
         return measured == null ? null : measured.watermark();
     }
 

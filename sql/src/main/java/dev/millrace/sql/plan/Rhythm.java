@@ -113,7 +113,8 @@ public record Rhythm(Kind kind, Cadence windows, Cadence grid, int stampColumn) 
         return slideMs > Limits.MAX_SIZE_MS
                 ? null
                 : LongStream.iterate(longer.timing().offsetMs(), end -> end < slideMs, end -> end + longer.slideMs())
-                        .filter(end -> end % shorter.slideMs() == shorter.timing().offsetMs())
+                        .filter(end ->
+                                end % shorter.slideMs() == shorter.timing().offsetMs())
                         .mapToObj(end -> new Cadence(slideMs, slideMs, new Timing(Watermark.DERIVED, end, null)))
                         .findFirst()
                         .orElse(null);

@@ -15,10 +15,12 @@ public record RowTraits(Rhythm rhythm, Screen screen, boolean skipsWindows) {
         return new RowTraits(Rhythm.of(Rhythm.Kind.WINDOWS, windows, Rhythm.NO_STAMP), Screen.NONE, false);
     }
 
-    /** @param read those of its stream, if it is derived */
+    /** Of a query's results, given those of its stream if that is derived. */
     public static RowTraits of(QueryPlan plan, @Nullable RowTraits read) {
         return new RowTraits(
-                Rhythm.of(plan, read == null ? null : read.rhythm), Screen.of(plan, read == null ? null : read.screen), false);
+                Rhythm.of(plan, read == null ? null : read.rhythm),
+                Screen.of(plan, read == null ? null : read.screen),
+                false);
     }
 
     /** Of a derived stream, given those of each of its inputs. */
@@ -28,8 +30,10 @@ public record RowTraits(Rhythm rhythm, Screen screen, boolean skipsWindows) {
             Cadence grid = Cadence.ofUnion(
                     derivation.inputs().stream().map(Derivation.Input::cadence).toList());
             return new RowTraits(
-                            Rhythm.ofUnion(inputs.stream().map(RowTraits::rhythm).toList(), grid),
-                            Screen.ofUnion(inputs.stream().map(RowTraits::screen).toList()),
+                            Rhythm.ofUnion(
+                                    inputs.stream().map(RowTraits::rhythm).toList(), grid),
+                            Screen.ofUnion(
+                                    inputs.stream().map(RowTraits::screen).toList()),
                             false)
                     .from(first);
         }

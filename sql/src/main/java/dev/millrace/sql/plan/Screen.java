@@ -29,7 +29,7 @@ public record Screen(List<Test> tests, boolean hidesMore) {
             Aggregate.Kind.PERCENTILE_CONT,
             Aggregate.Kind.PERCENTILE_DISC);
 
-    /** @param ofResults it is a HAVING or a WHERE over results, and not one that picks a stream's records */
+    /** One that is {@code ofResults} is a HAVING or a WHERE over results, and does not pick a stream's records. */
     public record Test(Expr condition, boolean ofResults) {}
 
     /** @param read that of its stream, if it is derived */
@@ -70,9 +70,11 @@ public record Screen(List<Test> tests, boolean hidesMore) {
     /** The same, where the columns begin at this position. */
     Screen from(int first) {
         return new Screen(
-                rewritten(tests, part -> part instanceof Expr.Input input
-                        ? new Expr.Input(first + input.index(), input.type())
-                        : null),
+                rewritten(
+                        tests,
+                        part -> part instanceof Expr.Input input
+                                ? new Expr.Input(first + input.index(), input.type())
+                                : null),
                 hidesMore);
     }
 
@@ -88,7 +90,9 @@ public record Screen(List<Test> tests, boolean hidesMore) {
         for (Aggregate aggregate : plan.aggregates()) {
             Expr value = new Expr.Input(column++, aggregate.type());
             if (IN_RANGE.contains(aggregate.kind())) {
-                List<Test> bounds = ofRows.stream().filter(test -> isBoundOf(aggregate.argument(), test)).toList();
+                List<Test> bounds = ofRows.stream()
+                        .filter(test -> isBoundOf(aggregate.argument(), test))
+                        .toList();
                 passed.addAll(rewritten(bounds, part -> part.equals(aggregate.argument()) ? value : null));
             }
         }

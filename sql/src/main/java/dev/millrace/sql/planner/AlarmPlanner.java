@@ -1,15 +1,13 @@
 package dev.millrace.sql.planner;
 
-import dev.millrace.sql.Cohorts;
-import dev.millrace.sql.plan.AlarmFit;
-import dev.millrace.sql.plan.Rhythm;
-import dev.millrace.sql.plan.RowTraits;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.Limits;
 import dev.millrace.records.Name;
 import dev.millrace.records.Schema;
 import dev.millrace.records.Watermark;
+import dev.millrace.sql.Cohorts;
 import dev.millrace.sql.Statement;
+import dev.millrace.sql.plan.AlarmFit;
 import dev.millrace.sql.plan.AlarmRule;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Flavour;
@@ -18,7 +16,9 @@ import dev.millrace.sql.plan.JoinedKey;
 import dev.millrace.sql.plan.KeyCondition;
 import dev.millrace.sql.plan.Literals;
 import dev.millrace.sql.plan.QueryPlan;
+import dev.millrace.sql.plan.Rhythm;
 import dev.millrace.sql.plan.RowScope;
+import dev.millrace.sql.plan.RowTraits;
 import dev.millrace.sql.plan.TableLookup;
 import dev.millrace.sql.plan.Timing;
 import dev.millrace.sql.syntax.SqlErrors;
@@ -122,7 +122,9 @@ final class AlarmPlanner {
     }
 
     private boolean readsRecords() {
-        return read != null && read.rhythm().kind() == Rhythm.Kind.RECORDS && alarm.source().window() == null;
+        return read != null
+                && read.rhythm().kind() == Rhythm.Kind.RECORDS
+                && alarm.source().window() == null;
     }
 
     private boolean letsRowsStand() {

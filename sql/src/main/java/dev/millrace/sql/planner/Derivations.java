@@ -1,7 +1,5 @@
 package dev.millrace.sql.planner;
 
-import dev.millrace.sql.plan.RowTraits;
-import dev.millrace.sql.plan.Rhythm;
 import dev.millrace.records.Column;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.Limits;
@@ -17,7 +15,8 @@ import dev.millrace.sql.plan.Flavour;
 import dev.millrace.sql.plan.Operator;
 import dev.millrace.sql.plan.OwnTime;
 import dev.millrace.sql.plan.ResultSchema;
-import dev.millrace.sql.plan.Timing;
+import dev.millrace.sql.plan.Rhythm;
+import dev.millrace.sql.plan.RowTraits;
 import dev.millrace.sql.syntax.SqlErrors;
 import dev.millrace.sql.syntax.SqlParser.JoinContext;
 import dev.millrace.sql.syntax.SqlParser.NameContext;
@@ -46,7 +45,8 @@ final class Derivations {
     Derivations(List<Branch> union, @Nullable Name qualifier, PlanBudget budget) {
         this.budget = budget;
         inputs = new ArrayList<>(union);
-        cadence = Cadence.ofUnion(union.stream().map(branch -> branch.schema().cadence()).toList());
+        cadence = Cadence.ofUnion(
+                union.stream().map(branch -> branch.schema().cadence()).toList());
         if (cadence.isOfRecords()) {
             columns.nameArrival();
         }
@@ -111,9 +111,13 @@ final class Derivations {
     void requireWholeTime(JoinContext join, boolean maySample) {
         Rhythm last = inputs.get(inputs.size() - 1).schema().traits().rhythm();
         if (traitsOfInputs().stream().anyMatch(input -> input.rhythm().commonEnds(last) == null)) {
-            throw SqlErrors.bad(join.start, "a join pairs only windows that end together, and these seldom or never end together" + ONE_SLIDE);
+            throw SqlErrors.bad(
+                    join.start,
+                    "a join pairs only windows that end together, and these seldom or never end together" + ONE_SLIDE);
         } else if (traits().skipsWindows() && !maySample) {
-            throw SqlErrors.bad(join.start, "a join pairs only windows that end together, so it would leave out the others" + ONE_SLIDE);
+            throw SqlErrors.bad(
+                    join.start,
+                    "a join pairs only windows that end together, so it would leave out the others" + ONE_SLIDE);
         }
     }
 
@@ -150,11 +154,7 @@ final class Derivations {
                 new StreamColumns(
                         schema,
                         new StreamColumns.OfResults(
-                                columns,
-                                List.copyOf(conditions),
-                                inherited,
-                                cadence.slideMs(),
-                                ownTime)),
+                                columns, List.copyOf(conditions), inherited, cadence.slideMs(), ownTime)),
                 tableJoins,
                 new Statement.Derived(
                         derivation,
@@ -259,7 +259,8 @@ final class Derivations {
                 .flatMap(branch -> branch.schema().absentColumns().stream())
                 .distinct()
                 .toList();
-        return new ResultSchema(columns, first.cadence(), ends, nulls, flavours, absent, first.ownTime(), first.traits(), null, null);
+        return new ResultSchema(
+                columns, first.cadence(), ends, nulls, flavours, absent, first.ownTime(), first.traits(), null, null);
     }
 
     private static Flavour flavourOf(List<Branch> union, int column, ColumnType type) {
@@ -270,5 +271,4 @@ final class Derivations {
                         .map(branch -> branch.schema().flavours().get(column))
                         .toList());
     }
-
 }

@@ -70,7 +70,8 @@ final class ExpressionBinder extends SqlBaseVisitor<Expr> {
                 && value.type() == ColumnType.TIMESTAMP) {
             throw SqlErrors.bad(
                     item.stop,
-                    "this would add milliseconds, and name the column " + word + "; write INTERVAL '" + last.getText() + "' " + word);
+                    "this would add milliseconds, and name the column " + word + "; write INTERVAL '" + last.getText()
+                            + "' " + word);
         }
     }
 

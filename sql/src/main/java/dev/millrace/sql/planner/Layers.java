@@ -1,8 +1,6 @@
 package dev.millrace.sql.planner;
 
-import dev.millrace.sql.syntax.ForeignJoins;
 import dev.millrace.records.ColumnType;
-import dev.millrace.sql.plan.RowTraits;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
 import dev.millrace.records.Name;
@@ -17,7 +15,9 @@ import dev.millrace.sql.plan.Literals;
 import dev.millrace.sql.plan.OwnTime;
 import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.sql.plan.ResultSchema;
+import dev.millrace.sql.plan.RowTraits;
 import dev.millrace.sql.plan.StoredPlan;
+import dev.millrace.sql.syntax.ForeignJoins;
 import dev.millrace.sql.syntax.SqlErrors;
 import dev.millrace.sql.syntax.SqlParser.AlarmContext;
 import dev.millrace.sql.syntax.SqlParser.JoinContext;
@@ -67,10 +67,13 @@ final class Layers {
         ResultSchema results() {
             return ResultSchema.of(
                             new StoredPlan(plan, flavours, origin.columns().absentColumns()), columnNames)
-                    .with(OwnTime.of(
-                            plan,
-                            origin.columns().schema(),
-                            () -> Objects.requireNonNull(origin.derived()).ownTime()), RowTraits.of(plan, origin.traits()));
+                    .with(
+                            OwnTime.of(
+                                    plan,
+                                    origin.columns().schema(),
+                                    () -> Objects.requireNonNull(origin.derived())
+                                            .ownTime()),
+                            RowTraits.of(plan, origin.traits()));
         }
 
         Statement.CreateQuery as(Name name, int line, String text, long retentionMs, boolean replaces) {

@@ -1,8 +1,8 @@
 package dev.millrace.sql.planner;
 
-import dev.millrace.sql.plan.RowTraits;
 import dev.millrace.records.Name;
 import dev.millrace.sql.Statement;
+import dev.millrace.sql.plan.RowTraits;
 import dev.millrace.sql.syntax.SqlParser.JoinContext;
 import java.util.List;
 import java.util.Objects;

@@ -43,7 +43,9 @@ interface Resolver {
 
     /** For a function that looks at a key's previous record. */
     default Series series(Token function) {
-        throw SqlErrors.bad(function, Tokens.keyword(function) + " works only in a standing query; put it in a CREATE QUERY, and read that");
+        throw SqlErrors.bad(
+                function,
+                Tokens.keyword(function) + " works only in a standing query; put it in a CREATE QUERY, and read that");
     }
 
     default Expr parameter(Token place) {

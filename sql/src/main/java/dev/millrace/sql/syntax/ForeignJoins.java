@@ -3,12 +3,12 @@ package dev.millrace.sql.syntax;
 import dev.millrace.records.MillraceException;
 import dev.millrace.sql.syntax.SqlParser.NameContext;
 import dev.millrace.sql.syntax.SqlParser.ReferenceContext;
-import org.antlr.v4.runtime.tree.Trees;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
 import org.antlr.v4.runtime.TokenStream;
+import org.antlr.v4.runtime.tree.Trees;
 import org.jspecify.annotations.Nullable;
 
 /** Refuses the kinds of join that other dialects have. The grammar would take the word before JOIN for an alias, and give an inner join. */
@@ -70,7 +70,8 @@ public final class ForeignJoins {
         String remedy = switch (kind) {
             case "ANTI", "EXCEPTION" ->
                 "for the rows with no partner, write a LEFT JOIN b ON b.key = a.key WHERE b.key IS NULL";
-            case "SEMI", "ANY" -> "use JOIN, which gives each row once if the other side is a table or is grouped by the key";
+            case "SEMI", "ANY" ->
+                "use JOIN, which gives each row once if the other side is a table or is grouped by the key";
             default ->
                 BY_TIME.contains(kind)
                         ? "keep the latest values in a table and JOIN that, or join the LAST_VALUE of a HOP by window_end"

@@ -285,6 +285,11 @@ public final class Catalog {
         return livesByKey.getOrDefault(name.key(), List.of());
     }
 
+    /** The last of each name's {@link #lives}, in no order. It too is safe from any thread. */
+    public Stream<QueryInfo> newestLives() {
+        return livesByKey.values().stream().filter(lives -> !lives.isEmpty()).map(lives -> lives.get(lives.size() - 1));
+    }
+
     /** As {@link #lives}, after any expired ones that are remembered. */
     public List<QueryInfo> rememberedLives(Name name) {
         List<QueryInfo> earlier = expired.named(name);

@@ -2,6 +2,7 @@ package dev.millrace.cluster.view;
 
 import dev.millrace.engine.RegisteredQuery;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -20,6 +21,13 @@ public final class ReplacedRules {
             inForce = rule.time() <= time ? query.withPlan(rule.encodedPlan()) : inForce;
         }
         return inForce;
+    }
+
+    /** A copy, by the id of each alarm that has been replaced. */
+    public Map<Long, byte[]> newestPlans() {
+        Map<Long, byte[]> plans = new HashMap<>();
+        byAlarm.forEach((id, rules) -> plans.put(id, rules.get(rules.size() - 1).encodedPlan()));
+        return plans;
     }
 
     long bytes() {
