@@ -31,6 +31,16 @@ The guess that acknowledged a doubling number of messages, and kept 4 MiB of the
 
 **What the proofs assume.** A broker that has counted upwards goes on doing so. One that both reuses ids and mixes its resend could send new messages that equal the acknowledged ones in id and content, in just their places. It then sends the same packets as one that has read no acknowledgment.
 
+**Measured.** Each is one run with two filters and eight kills, half of them in a stall of the node.
+
+| Broker | Messages | Lost | Counted twice |
+|---|---|---|---|
+| Artemis, MQTT 5 | 48,000 | 0 | 0 |
+| Artemis, MQTT 3.1.1 | 192,000 | 0 | 0 |
+| RabbitMQ | 9,600 | 0 | 1, with a notice. Release 0.5.0 repeated 54, and both read about 460 a second |
+
+A clean restart of Mosquitto in a backlog of 300,000 lost and repeated none.
+
 **Cost.** A new connection waits up to 0.5 s after the last resent message, and as long at its first missing id. It may hold 32 MiB more meanwhile.
 
 **Tests.** `DeliveryTest.whateverOrderAndIdsAResendHasNothingIsLostAndEachRepeatIsTold` kills the connector against models of each kind. `KeptPositionsTest.mqttInPassesOverWhatWasSavedAndIsResent` starts from a position of 0.5.0.
