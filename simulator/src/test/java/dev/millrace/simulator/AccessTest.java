@@ -592,6 +592,7 @@ class AccessTest {
     @Test
     void aStrangerHoldsNoWatermarkButAProducerWhoseTokenCouldNotBeCheckedDoes() {
         scene.sql(0, "CREATE STREAM m (ts TIMESTAMP, WATERMARK FOR ts AS accepted_at - INTERVAL '2' SECOND)");
+        scene.sql(0, "CREATE QUERY reads_m AS SELECT ts FROM m");
         StreamInfo stream = scene.await(scene.node(0).stream("m"));
         String late = scene.machine(2).address();
         for (int delayMs = 500; delayMs <= 6000; delayMs += 500) {

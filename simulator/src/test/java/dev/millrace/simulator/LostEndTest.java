@@ -518,6 +518,7 @@ class LostEndTest {
             })
     void aQueryThatBeginsInTheHoldAfterALossTellsEverySubscriberAlike(String definition) {
         scene.sql(0, "CREATE STREAM m (ts TIMESTAMP, WATERMARK FOR ts AS accepted_at - INTERVAL '2' SECOND)");
+        scene.sql(0, "CREATE QUERY keeps_m_in_use AS SELECT ts FROM m");
         List<FakeDisk.Image> backup = backUp(3);
         long cursor = scene.world.wallMs() / 1000 * 1000 + 1000;
         scene.world.runFor(8000);
