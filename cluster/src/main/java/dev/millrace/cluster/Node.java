@@ -24,6 +24,7 @@ import dev.millrace.cluster.sequencer.Sequencer;
 import dev.millrace.cluster.sinks.Receivers;
 import dev.millrace.cluster.status.ClusterStatus;
 import dev.millrace.cluster.status.Vitals;
+import dev.millrace.cluster.status.Waiting;
 import dev.millrace.cluster.tables.TableVersion;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Caller;
@@ -262,6 +263,10 @@ public final class Node implements Backend {
                 parts.log.recordsRejected(),
                 parts.delays,
                 parts.sinks.counts(),
+                Waiting.of(
+                        parts.ticks,
+                        parts.shards.alarmsHoldingBack(),
+                        parts.log.holdUps().pauses().count()),
                 environment.timings())));
     }
 

@@ -31,6 +31,7 @@ public record Vitals(
         long recordsRejected,
         DelayMeter.Counts resultDelays,
         SinkHost.Counts sinks,
+        Waiting waiting,
         Timings timings) {
 
     public static Vitals of(
@@ -41,6 +42,7 @@ public record Vitals(
             long recordsRejected,
             DelayMeter delays,
             SinkHost.Counts sinks,
+            Waiting waiting,
             Timings timings) {
         ClusterView view = ticks.view();
         List<Member> active = view.topology().active();
@@ -58,6 +60,7 @@ public record Vitals(
                 recordsRejected,
                 delays.counts(),
                 sinks,
+                waiting,
                 timings);
     }
 }

@@ -5,6 +5,7 @@ import dev.millrace.cluster.runtime.Timings;
 import dev.millrace.cluster.sinks.SinkHost;
 import dev.millrace.cluster.status.DelayMeter;
 import dev.millrace.cluster.status.Vitals;
+import dev.millrace.cluster.status.Waiting;
 import dev.millrace.cluster.ticks.Accounts;
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.ticks.StepCounts;
@@ -62,6 +63,7 @@ final class MetricsPage {
         metrics.addAccounts(vitals.health().accounts());
         metrics.addTimings(vitals.timings());
         metrics.addCluster(vitals);
+        metrics.addWaiting(vitals.waiting());
         metrics.addSinks(vitals.sinks());
         metrics.addHttp(site);
         metrics.addProcess(vitals.health());
@@ -167,6 +169,18 @@ final class MetricsPage {
                 "millrace_queries_stopped",
                 "Queries that have stopped and not been started again.",
                 vitals.stoppedQueries());
+    }
+
+    private void addWaiting(Waiting waiting) {
+        gauge("millrace_streams_held", "Streams whose watermarks are in a hold.", waiting.streamsHeld());
+        gauge("millrace_streams_marked", "Streams whose windows are being marked.", waiting.streamsMarked());
+        gauge("millrace_producers_served", "Producers that this node serves.", waiting.producersServed());
+        gauge("millrace_producers_awaited", "Producers that wait for a node that is away.", waiting.producersAwaited());
+        gauge(
+                "millrace_alarms_holding_back",
+                "Alarms here that a gap keeps from changing.",
+                waiting.alarmsHoldingBack());
+        counter("millrace_pauses", "Times that this node has stood still for over 0.35 s.", waiting.pauses());
     }
 
     private void addSinks(SinkHost.Counts counts) {

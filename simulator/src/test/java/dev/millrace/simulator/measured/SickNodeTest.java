@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.millrace.cluster.Node;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.cluster.status.Waiting;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Spells;
@@ -175,6 +176,42 @@ final class SickNodeTest {
         assertThat(spells().holds().lastUntil()).isGreaterThan(desk.now());
         assertThat(desk.status().problems())
                 .anyMatch(problem -> problem.contains(sick.address()) && problem.contains("gateway-7 (s)"));
+    }
+
+    @Test
+    void aNodeThatKeepsPausingIsNamedThoughItServesNobody() {
+        begin(false);
+        suffer(Fault.STUTTERING, 14_000);
+
+        assertThat(desk.status().problems())
+                .anyMatch(problem -> problem.startsWith(sick.address() + ": it keeps standing still"));
+        assertThat(desk.await(((Node) sick.node()).vitals()).waiting().pauses()).isGreaterThanOrEqualTo(5);
+        assertThat(waiting()).isEqualTo(new Waiting(0, 0, 0, 0, 0, 0));
+    }
+
+    @Test
+    void anAlarmThatHoldsBackIsCountedAndJudgesAgainAtTheFirstSoundWindow() {
+        begin(false);
+        send(sick, new ProducerNumber("gateway", 0), () -> {});
+        readThrough(number -> well, number -> new ProducerNumber("meter", number));
+        suffer(Fault.FROZEN, 10_000);
+        assertThat(waiting().streamsHeld()).isOne();
+        kw = 0;
+        desk.world.runFor(18_000);
+        assertThat(waiting().streamsMarked()).isOne();
+        assertThat(waiting().producersAwaited()).isOne();
+        assertThat(desk.fleet.hosts().stream().filter(host -> !host.equals(sick)))
+                .anyMatch(host ->
+                        desk.await(((Node) host.node()).vitals()).waiting().alarmsHoldingBack() == 1);
+
+        send(well, new ProducerNumber("gateway", 1), () -> {});
+        desk.world.runFor(8_000);
+        long firstSoundEnd = spells().markedBefore() + 1_000;
+        assertThat(windows("low")).last().matches(raise -> raise.end() == firstSoundEnd);
+    }
+
+    private Waiting waiting() {
+        return desk.await(((Node) well.node()).vitals()).waiting();
     }
 
     @Test

@@ -190,6 +190,10 @@ final class Replica {
                         + advice;
     }
 
+    List<Long> alarmsHoldingBack() {
+        return run == null ? List.of() : run.holdingBack();
+    }
+
     @Nullable
     String holdingBack() {
         return run == null ? null : HeldAlarms.problem(run.holdingBack(), shard, context);

@@ -235,6 +235,14 @@ public final class ShardHost implements Ticks.Listener {
         return catchUp.review(ticks.view(), progress());
     }
 
+    /** Among those of this node's replicas. */
+    public long alarmsHoldingBack() {
+        return replicas.values().stream()
+                .flatMap(replica -> replica.alarmsHoldingBack().stream())
+                .distinct()
+                .count();
+    }
+
     public List<String> problems() {
         return replicas.values().stream()
                 .flatMap(replica -> Stream.of(replica.problem(), replica.holdingBack()))

@@ -48,7 +48,7 @@ final class Sickness {
     private String describe(Sender sender) {
         String who = sender.producer() == Sender.UNNAMED
                 ? "producers with no id"
-                : producers.idOf(sender).orElse("a new producer");
+                : producers.idOf(sender.producer()).orElse("a new producer");
         return who + " (" + view.catalog().stream(sender.streamId()).name().written() + ")";
     }
 }

@@ -34,6 +34,9 @@ final class Silences {
         AWAY
     }
 
+    /** Once a sign is that of a stall, it can grow no stronger, and each repeat is work for every stream that it names. */
+    private static final long REPEAT_GAP_MS = 250;
+
     private record Untold(long forMs, long reportedAtMs) {}
 
     private final Clock clock;
@@ -54,6 +57,9 @@ final class Silences {
     /** By address, the nodes whose last reports told of rows that are held up. Some may be no members yet. */
     private final Map<String, Untold> untold = new TreeMap<>();
 
+    /** By address, when each node last gave a sign of a stall. */
+    private final Map<String, Long> stalledAt = new HashMap<>();
+
     private long lookedAt;
     private long reportPeriodMs;
 
@@ -69,6 +75,7 @@ final class Silences {
         reportedAtMs.clear();
         awaitedFromMs.clear();
         untold.clear();
+        stalledAt.clear();
     }
 
     void onVouch(Vouch vouch) {
@@ -96,7 +103,8 @@ final class Silences {
         }
         lookedAt = time;
         reportPeriodMs = view.topology().reportPeriodMs();
-        reviewUntold(signs);
+        stalledAt.values().removeIf(at -> time - at >= REPEAT_GAP_MS);
+        reviewUntold(time, signs);
         List<Absence> absences = new ArrayList<>();
         List<Stranded> stranded = new ArrayList<>();
         for (Member member : view.members()) {
@@ -108,8 +116,10 @@ final class Silences {
             }
             boolean isAwaited = !member.isLost() && (before != null ? !before.ended() : !isGone(member));
             if (state == State.SILENT && isAwaited) {
-                signs.addOverdue(
-                        member, hasStalled(member) ? Math.max(Signs.STALL_MS, overdueMs(member)) : overdueMs(member));
+                long overdueMs = Math.max(overdueMs(member), hasStalled(member) ? Signs.STALL_MS : 0);
+                if (isNews(member.address(), overdueMs, time)) {
+                    signs.addOverdue(member, overdueMs);
+                }
             } else if ((state == State.AWAY) != (before != null) && isAwaited) {
                 // The wait has just run out, or the rows that waited all this time are about to land.
                 signs.add(member, Severity.PAST_BOUND);
@@ -128,6 +138,10 @@ final class Silences {
         if (!stranded.equals(view.stranded())) {
             decide.accept(new Decision.Make(new Change.StrandedChanged(stranded)));
         }
+    }
+
+    private boolean isNews(String address, long overdueMs, long time) {
+        return overdueMs <= Patience.MOST_MS || stalledAt.putIfAbsent(address, time) == null;
     }
 
     State stateOf(Member member) {
@@ -186,12 +200,15 @@ final class Silences {
     }
 
     /** The rows are taken to be waiting until the next report says otherwise, or is overdue. */
-    private void reviewUntold(Signs signs) {
+    private void reviewUntold(long time, Signs signs) {
         long nowMs = clock.steadyMs();
         untold.values().removeIf(rows -> nowMs - rows.reportedAtMs > reportPeriodMs + Patience.MOST_MS);
         untold.forEach((address, rows) -> {
             long overdueMs = rows.forMs + nowMs - rows.reportedAtMs;
             Member member = view.member(address);
+            if (!isNews(address, overdueMs, time)) {
+                return;
+            }
             if (member != null && knowsStreamsOf(member, rows)) {
                 signs.addOverdue(member, overdueMs);
             } else {

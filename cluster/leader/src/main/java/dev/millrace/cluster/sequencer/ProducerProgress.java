@@ -34,8 +34,7 @@ public final class ProducerProgress {
     }
 
     /** As its client wrote it. */
-    public Optional<String> idOf(Sender sender) {
-        return Optional.ofNullable(numbers.idWithHash(sender.producer()))
-                .map(id -> new ProducerNumber(id, 0).givenId());
+    public Optional<String> idOf(long idHash) {
+        return Optional.ofNullable(numbers.idWithHash(idHash)).map(id -> new ProducerNumber(id, 0).givenId());
     }
 }

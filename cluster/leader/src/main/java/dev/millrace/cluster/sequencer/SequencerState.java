@@ -141,7 +141,7 @@ public final class SequencerState {
     }
 
     List<String> awaitedSources() {
-        return registry.watermarks().problems();
+        return registry.watermarks().problems(producerProgress()::idOf);
     }
 
     long pointBytes() {

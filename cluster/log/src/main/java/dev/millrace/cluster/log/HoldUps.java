@@ -91,6 +91,7 @@ public final class HoldUps {
     private final Ticks ticks;
     private final TimedProducers producers;
     private final UnmarkedWaits unmarked;
+    private final OwnPauses pauses;
 
     /** Oldest first. One that is answered out of turn leaves once it is first, or at the next check. */
     private final Deque<Unanswered> unanswered = new ArrayDeque<>();
@@ -116,9 +117,14 @@ public final class HoldUps {
         clock = environment.clock();
         this.ticks = ticks;
         producers = new TimedProducers(clock, ticks.view(), this::announce);
+        pauses = new OwnPauses(clock);
         unmarked = new UnmarkedWaits(clock, ticks);
         checkedAtMs = promptAtMs = clock.steadyMs();
         loop.every(CHECK_GAP_MS, this::check);
+    }
+
+    public OwnPauses pauses() {
+        return pauses;
     }
 
     public TimedProducers producers() {
@@ -313,6 +319,7 @@ public final class HoldUps {
             promptAtMs = nowMs;
             unmarked.noteTime();
         }
+        pauses.onRunAfter(ticks.self() == null ? 0 : nowMs - checkedAtMs - CHECK_GAP_MS);
         checkedAtMs = nowMs;
         unanswered.removeIf(request -> request.isOver);
         overdueAt(nowMs)

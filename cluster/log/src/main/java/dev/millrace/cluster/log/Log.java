@@ -188,6 +188,7 @@ public final class Log {
         List<String> problems = new ArrayList<>(auditor.problems());
         problems.addAll(batches.problems());
         problems.addAll(history.problems());
+        holdUps.pauses().problem().ifPresent(problems::add);
         problems.addAll(intake.rejections().problems());
         if (store.isFull()) {
             problems.add(address + " takes no records: its disk is nearly full");

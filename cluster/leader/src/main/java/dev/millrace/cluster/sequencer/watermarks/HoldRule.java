@@ -56,6 +56,9 @@ public final class HoldRule {
     /** Of the tick that is being made. See {@link Decision.KeepingUp}. */
     private final Set<Integer> keepingUp = new HashSet<>();
 
+    /** The last tick that excused no hold. The next then has none to begin again. It only saves work, so no snapshot has it. */
+    private long allHeldAt;
+
     /** @param acceptedAt gives {@link Long#MAX_VALUE} for a request that is not known to be in the log */
     public HoldRule(
             ClusterView view, Watermarks watermarks, ToLongFunction<ProducerNumber> acceptedAt, Consumer<Change> make) {
@@ -77,11 +80,13 @@ public final class HoldRule {
                 Arrays.stream(evidence.streamIds()).forEach(keepingUp::add);
             }
         }
-        if (view.waitsOnlyForServingNodes()) {
+        boolean isNewSecond = Lane.WHOLE_SECONDS.epochEnd(time) > Lane.WHOLE_SECONDS.epochEnd(view.time());
+        if (view.waitsOnlyForServingNodes() && (isNewSecond || allHeldAt != view.time())) {
             liveAmong(view.streamsOwedAHold().stream()).forEach(stream -> holdOn(stream, time));
-        } else if (Lane.WHOLE_SECONDS.epochEnd(time) > Lane.WHOLE_SECONDS.epochEnd(view.time())) {
+        } else if (isNewSecond) {
             view.catalog().liveStreams().forEach(stream -> holdOn(stream, time));
         }
+        allHeldAt = keepingUp.isEmpty() ? time : allHeldAt;
         for (Decision decision : proposal.decisions()) {
             if (decision instanceof Decision.AllHeldUp all) {
                 streamsInUse()

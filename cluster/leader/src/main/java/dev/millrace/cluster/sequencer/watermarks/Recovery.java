@@ -12,6 +12,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.function.LongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,8 @@ public final class Recovery {
 
     /** Marks that outlast their stall by more than this are explained in the status. */
     private static final long LONG_MARK_MS = 60_000;
+
+    private static final int MOST_NAMED = 10;
 
     private final ClusterView view;
     private final Watermarks watermarks;
@@ -111,8 +115,8 @@ public final class Recovery {
     }
 
     /** For the cluster's status. */
-    List<String> problems() {
-        return Stream.concat(producersBehind(), longMarks()).toList();
+    List<String> problems(LongFunction<Optional<String>> idOf) {
+        return Stream.concat(producersBehind(idOf), longMarks()).toList();
     }
 
     private Stream<String> longMarks() {
@@ -125,13 +129,24 @@ public final class Recovery {
                         + ", since the backlog of a long stall or shutdown may be landing in them.");
     }
 
-    private Stream<String> producersBehind() {
+    private Stream<String> producersBehind(LongFunction<Optional<String>> idOf) {
         return stalls.keySet().stream()
                 .filter(streamId -> !isStalled(streamId, view.time()) && isInSpell(streamId, view.time()))
                 .filter(streamId -> producers.awaitedCount(streamId) > 0)
                 .map(streamId -> "Producers of "
                         + view.catalog().stream(streamId).name().written() + " that are still behind after a stall: "
-                        + producers.awaitedCount(streamId) + ". Its results wait for them, or are marked.");
+                        + producers.awaitedCount(streamId) + ". Its results wait for them, or are marked."
+                        + namesOfAwaited(streamId, idOf));
+    }
+
+    private String namesOfAwaited(int streamId, LongFunction<Optional<String>> idOf) {
+        String names = producers
+                .awaitedIds(streamId)
+                .mapToObj(idOf)
+                .flatMap(Optional::stream)
+                .limit(MOST_NAMED)
+                .collect(Collectors.joining(", "));
+        return names.isEmpty() ? "" : " They include " + names + ".";
     }
 
     void forget(int streamId) {

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -190,6 +191,11 @@ final class SteadyProducers {
         return awaited != null && awaited.behindSince == 0
                 ? awaited.producer
                 : stream == null ? null : stream.present.get(id);
+    }
+
+    LongStream awaitedIds(int streamId) {
+        OfStream stream = waiting.get(streamId);
+        return stream == null ? LongStream.empty() : stream.awaited.keySet().longStream();
     }
 
     int awaitedCount(int streamId) {

@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The streams' watermarks, as the voters work them out from what the entry nodes say of each request. */
@@ -72,8 +73,8 @@ public final class Watermarks {
     }
 
     /** For the cluster's status. */
-    public List<String> problems() {
-        List<String> problems = new ArrayList<>(recovery.problems());
+    public List<String> problems(LongFunction<Optional<String>> idOf) {
+        List<String> problems = new ArrayList<>(recovery.problems(idOf));
         problems.addAll(sources.problems(streamId ->
                 clocks.containsKey(streamId) && clockOf(streamId).believes(sources.leastThrough(streamId) + 1)));
         return problems;
