@@ -21,7 +21,7 @@ public final class Restoration implements AutoCloseable {
     private final ArchiveStore store;
     private final PrintWriter err;
     private final Restorer restorer;
-    private final List<Restorer.Kept> kept;
+    
     private final BackupKey key;
     private Lacks lacks = Lacks.NONE;
 
@@ -34,7 +34,7 @@ public final class Restoration implements AutoCloseable {
         this.store = store;
         this.err = err;
         this.restorer = restorer;
-        kept = Restorer.keptIn(store);
+        
         key = new BackupKey(err);
         key.tellOfLocked(restorer.view());
     }
@@ -78,12 +78,16 @@ public final class Restoration implements AutoCloseable {
         if (!tokens().isEmpty()) {
             lines.add("These tokens work again, even if they were revoked after that: " + String.join(", ", tokens()));
         }
-        return String.join(System.lineSeparator(), lines) + wordsOfKept();
+        List<String> sinks = restorer.view().sinks().all().stream().map(sink -> sink.name().written()).toList();
+        if (!sinks.isEmpty()) {
+            lines.add("These sinks are paused, and page nobody until ALTER SINK name RESUME: " + Terminal.plain(String.join(", ", sinks)));
+        }
+        return String.join(System.lineSeparator(), lines);
     }
 
     /** A line for each earlier backup, to follow other text. */
     public String wordsOfKept() {
-        return kept.stream()
+        return Restorer.keptIn(store).stream()
                 .map(each -> System.lineSeparator() + "The archive keeps a backup from before "
                         + Terminal.plain(each.deletion()) + ", which --as-of " + Instant.ofEpochMilli(each.asOf())
                         + " restores.")
@@ -92,7 +96,7 @@ public final class Restoration implements AutoCloseable {
 
     public void writeKept(JsonGenerator out) throws IOException {
         out.writeArrayFieldStart("kept");
-        for (Restorer.Kept each : kept) {
+        for (Restorer.Kept each : Restorer.keptIn(store)) {
             out.writeStartObject();
             out.writeNumberField("as_of", each.asOf());
             out.writeStringField("before", each.deletion());
