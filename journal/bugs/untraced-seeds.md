@@ -4,7 +4,7 @@ About 1,500 seeds from 1000201 on were run by a model that tested the simulator,
 
 | Seed | Check | What it saw |
 |---|---|---|
-| 1000249 | `Posted` | An Alertmanager sink's last word on a shelved key was that it fires. The sink had been paused and replaced often |
+| 1000249 | `Posted` | An Alertmanager sink's last word on a shelved key was that it fires. The sink had been paused and replaced often. [A fault with that symptom](b17-a-new-sink-misses-a-shelf.md) has been fixed |
 | 1000399 | `Converges` | A subscriber to greedy queries did not catch up. It passes on 0.5.0, so it could not be traced. It has 59 forks on nodes that plan on 826 kB, as in [K29](k29-tiny-memories.md) |
 | 1000669 | `Stacked` | A filter over unions skipped the window at 8,800 ms. The log was in doubt from 8,550 ms |
 | 1000750 | `Accounted` | Windows took 1,144,512 bytes, against a limit of 821,632. It passes on 0.5.0, so it could not be traced. It has a heap of 2.2 MB and over 50 forks, which fits [a bug that has been fixed](k29-old-work-passes-the-share.md) |

@@ -54,7 +54,7 @@ final class Paging {
         if (terms.oldestHold(notes, context.view().time()).isPresent()) {
             held.holdAll();
         }
-        watch = new ShelfWatch(context, onRead, failure -> error = failure);
+        watch = new ShelfWatch(context, sink.createdAt(), onRead, failure -> error = failure);
         context.queue().post(() -> tenure.firing.settle(false));
     }
 

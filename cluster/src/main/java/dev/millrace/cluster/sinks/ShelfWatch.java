@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShelfWatch {
     private final SinkHost.Context context;
-    private final Runnable onRead;
+    private final long sinkCreatedAt;
+private final Runnable onRead;
     private final Consumer<MillraceException> onError;
     private @Nullable Shelves shelves;
     /** It knows of every order before this time. */
@@ -25,8 +26,9 @@ final class ShelfWatch {
     private long knownOrderAt;
     private boolean isReading;
 
-    ShelfWatch(SinkHost.Context context, Runnable onRead, Consumer<MillraceException> onError) {
+    ShelfWatch(SinkHost.Context context, long sinkCreatedAt, Runnable onRead, Consumer<MillraceException> onError) {
         this.context = context;
+this.sinkCreatedAt = sinkCreatedAt;
         this.onRead = onRead;
         this.onError = onError;
     }
@@ -45,7 +47,9 @@ final class ShelfWatch {
             return;
         }
         long closed = alarm.lastClosing(context.view().time());
-        if (closed > knownBefore) {
+        // A sink is told of no order from before it, so no later read would make up for one that this lacks.
+        boolean mayLackEarlierOrder = closed <= sinkCreatedAt && alarm.startsAt() < sinkCreatedAt;
+        if (closed > knownBefore && !mayLackEarlierOrder) {
             isReading = true;
             context.alarms()
                     .readForCluster(

@@ -102,11 +102,10 @@ class HeldRaisesTest {
     @ParameterizedTest
     @ValueSource(strings = {"accepted_at", "ts"})
     void aRaiseOnMeasuredTimeIsHeldAndThenResolved(String clock) {
-        desk.sql("DROP SINK page; DROP ALARM off;"
+        desk.sql("DROP SINK page;"
                 + "CREATE STREAM t (ts TIMESTAMP, m INT, v INT, WATERMARK FOR ts AS " + clock + " - INTERVAL '1' SECOND);"
-                + "CREATE ALARM off ON TUMBLE(t, ts, INTERVAL '1' SECOND) PER m RAISE WHEN MIN(v) = 0;"
-                + PAGE.replace("format", "min_firing = '20 seconds', format"));
-        run(3);
+                + "CREATE ALARM low ON TUMBLE(t, ts, INTERVAL '1' SECOND) PER m RAISE WHEN MIN(v) = 0;"
+                + PAGE.replace("off", "low").replace("format", "min_firing = '20 seconds', format")); run(3);
         for (int volts : List.of(230, 230, 0, 230, 230, 230, 230, 230)) {
             desk.send("t", null, "{\"ts\":" + desk.now() + ",\"m\":1,\"v\":" + volts + "}");
             run(1);

@@ -100,6 +100,20 @@ class PagingTest {
         assertExact();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 60, 300, 600})
+    void aKeyThatWasShelvedJustBeforeTheSinkWasCreatedPagesNobody(int msBetween) {
+        desk.sql(ON_WINDOWS);
+        run(2000);
+        send(IntStream.of(1), 0);
+        run(3050 - desk.now() % 1000);
+        var unused = desk.nextNode().sql("SHELVE ALARM off FOR 1 HOUR", null);
+        run(msBetween);
+        desk.sql(PAGE);
+        run(3000);
+        assertExact();
+    }
+
     @Test
     void withNoFaultEachKeyIsResolvedOnce() {
         run(5000);
