@@ -21,7 +21,7 @@ public final class Restoration implements AutoCloseable {
     private final ArchiveStore store;
     private final PrintWriter err;
     private final Restorer restorer;
-    
+
     private final BackupKey key;
     private Lacks lacks = Lacks.NONE;
 
@@ -34,7 +34,7 @@ public final class Restoration implements AutoCloseable {
         this.store = store;
         this.err = err;
         this.restorer = restorer;
-        
+
         key = new BackupKey(err);
         key.tellOfLocked(restorer.view());
     }
@@ -78,9 +78,12 @@ public final class Restoration implements AutoCloseable {
         if (!tokens().isEmpty()) {
             lines.add("These tokens work again, even if they were revoked after that: " + String.join(", ", tokens()));
         }
-        List<String> sinks = restorer.view().sinks().all().stream().map(sink -> sink.name().written()).toList();
+        List<String> sinks = restorer.view().sinks().all().stream()
+                .map(sink -> sink.name().written())
+                .toList();
         if (!sinks.isEmpty()) {
-            lines.add("These sinks are paused, and page nobody until ALTER SINK name RESUME: " + Terminal.plain(String.join(", ", sinks)));
+            lines.add("These sinks are paused, and page nobody until ALTER SINK name RESUME: "
+                    + Terminal.plain(String.join(", ", sinks)));
         }
         return String.join(System.lineSeparator(), lines);
     }

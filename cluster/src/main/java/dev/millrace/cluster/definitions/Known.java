@@ -50,6 +50,7 @@ final class Known implements Cohorts {
     private boolean readCohorts;
     private boolean readStreams;
     private boolean readQueries;
+    private boolean lackedEdition;
 
     /** @param occasion tells this request from every other */
     Known(ClusterView view, String occasion) {
@@ -292,14 +293,22 @@ final class Known implements Cohorts {
         return lives.isEmpty() ? null : lives.get(lives.size() - 1);
     }
 
+    /** For a refusal that rests on it. A view that is old, or still empty, may lack an edition that the cluster has. */
+    boolean lacks(Edition edition) {
+        boolean lacks = level < edition.level();
+        lackedEdition |= lacks;
+        return lacks;
+    }
+
     boolean wasRead() {
-        return readStreams || readQueries;
+        return readStreams || readQueries || lackedEdition;
     }
 
     boolean isStillSo(ClusterView view) {
         Catalog now = view.catalog();
         Known again = new Known(view, occasion);
-        return again.streams.equals(streams)
+        return again.level == level
+                && again.streams.equals(streams)
                 && (!readCohorts || again.stopped.equals(stopped))
                 && (!readQueries || (now.equals(catalog) && now.queryVersion() == queryVersion));
     }

@@ -250,7 +250,7 @@ public final class SqlRequests {
     private static void checkMinFiring(Statement statement, Known known) {
         if (statement instanceof Statement.CreateSink create
                 && create.target().minFiringMs() != SinkTarget.DEFAULT_MIN_FIRING_MS
-                && known.level() < Edition.NINTH.level()) {
+                && known.lacks(Edition.NINTH)) {
             throw new MillraceException(
                     ErrorCode.BAD_SQL,
                     "line " + create.line() + ": min_firing needs 'millrace upgrade finalize' first");

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class ShelfWatch {
     private final SinkHost.Context context;
     private final long sinkCreatedAt;
-private final Runnable onRead;
+    private final Runnable onRead;
     private final Consumer<MillraceException> onError;
     private @Nullable Shelves shelves;
     /** It knows of every order before this time. */
@@ -28,7 +28,7 @@ private final Runnable onRead;
 
     ShelfWatch(SinkHost.Context context, long sinkCreatedAt, Runnable onRead, Consumer<MillraceException> onError) {
         this.context = context;
-this.sinkCreatedAt = sinkCreatedAt;
+        this.sinkCreatedAt = sinkCreatedAt;
         this.onRead = onRead;
         this.onError = onError;
     }

@@ -2,11 +2,14 @@ package dev.millrace.simulator.measured;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.cluster.access.NodeApi;
+import dev.millrace.simulator.fleet.Host;
 import dev.millrace.simulator.fleet.Shape;
 import dev.millrace.simulator.fleet.Webhooks;
 import dev.millrace.simulator.fleet.Webhooks.Answer;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -103,9 +106,11 @@ class HeldRaisesTest {
     @ValueSource(strings = {"accepted_at", "ts"})
     void aRaiseOnMeasuredTimeIsHeldAndThenResolved(String clock) {
         desk.sql("DROP SINK page;"
-                + "CREATE STREAM t (ts TIMESTAMP, m INT, v INT, WATERMARK FOR ts AS " + clock + " - INTERVAL '1' SECOND);"
+                + "CREATE STREAM t (ts TIMESTAMP, m INT, v INT, WATERMARK FOR ts AS " + clock
+                + " - INTERVAL '1' SECOND);"
                 + "CREATE ALARM low ON TUMBLE(t, ts, INTERVAL '1' SECOND) PER m RAISE WHEN MIN(v) = 0;"
-                + PAGE.replace("off", "low").replace("format", "min_firing = '20 seconds', format")); run(3);
+                + PAGE.replace("off", "low").replace("format", "min_firing = '20 seconds', format"));
+        run(3);
         for (int volts : List.of(230, 230, 0, 230, 230, 230, 230, 230)) {
             desk.send("t", null, "{\"ts\":" + desk.now() + ",\"m\":1,\"v\":" + volts + "}");
             run(1);
@@ -113,6 +118,20 @@ class HeldRaisesTest {
         assertFiresFor(15, "1");
         run(55);
         assertThat(firing("m")).isEmpty();
+    }
+
+    @Test
+    void aNodeThatHasJustRestartedAsksForNoUpgrade() {
+        desk = deskOf(3);
+        Host host = desk.fleet.hosts().get(1);
+        NodeApi former = host.node();
+        host.machine().kill();
+        desk.world.runUntil(() -> host.node() != null && !Objects.equals(host.node(), former), 10_000);
+        var reply = Objects.requireNonNull(host.node())
+                .sql(PAGE.replace("format", "min_firing = '1 minute', format"), null);
+        run(10);
+        assertThat(reply.handle((results, error) -> String.valueOf(error)).getNow("no reply"))
+                .doesNotContain("finalize", "no reply");
     }
 
     @Test
