@@ -627,7 +627,7 @@ components:
           type: object
           description: The windows that overlap this span may lack rows
           properties:
-            cause: {type: string, enum: [late, delayed, lost]}
+            cause: {type: string, enum: [late, delayed, lost, rejected]}
             from: {$ref: "#/components/schemas/Time"}
             to: {$ref: "#/components/schemas/Time"}
             count: {type: integer, format: int64, description: Of late rows}

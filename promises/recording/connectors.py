@@ -7,7 +7,8 @@ _SOURCE = "source"
 
 
 class _Points(Request):
-    """Has no number. At times it has a point that cannot be read."""
+    """Has no number. At times it has a point that cannot be read. That is for a stream with no queries, since its
+    marks would excuse any others."""
 
     def __init__(self, run, random):
         def give_a_stamp_and_a_field(row):
@@ -21,7 +22,7 @@ class _Points(Request):
         if random.random() < 0.2:
             mark = f"bad_{self.name}_"
             self.run.recorder.write("bad_point", mark=mark)
-            body += f'{self.stream} request="{mark}",kw="text" {api.now()}\n'.encode()
+            body += f'{self.run.unread_stream} request="{mark}",kw="text" {api.now()}\n'.encode()
         return api.SQL, body
 
 

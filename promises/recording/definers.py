@@ -20,6 +20,7 @@ class Definer:
         self.apply(random, workload.create_stream(run.stream, "accepted_at"))
         self.apply(random, workload.create_stream(run.brief_stream, retention=brief, priority="low"))
         self.apply(random, workload.create_stream(run.replay_stream, "seen", priority="high"))
+        self.apply(random, workload.create_stream(run.unread_stream))
         self.apply(random, workload.create_table(run.stream))
         self.create(random, run.brief_query, "sliding", retention=brief)
         self.create(random, run.replay_query, "measured", run.replay_stream)

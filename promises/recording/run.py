@@ -23,6 +23,7 @@ class Run:
         self.prefix = f"p{api.now():x}_"
         self.stream = self.prefix + "readings"
         self.brief_stream = self.prefix + "brief"
+        self.unread_stream = self.prefix + "unread"
         self.brief_query = self.prefix + "brief_results"
         self.replay_stream = self.prefix + "replay"
         self.replay_query = self.prefix + "replayed"

@@ -105,7 +105,7 @@ def _read_back(run, url, end):
         run.insist(f"all of {stream} from {url}", lambda: readers.read_log(run, url, stream, 0))
     holds = f"/v1/streams/{run.stream}/holds"
     run.insist(f"the holds from {url}", lambda: readers.read_all(run, "holds", url, holds))
-    rejected = api.records_path(run.stream + "_rejected")
+    rejected = api.records_path(run.unread_stream + "_rejected")
     run.insist(f"the rejected rows from {url}", lambda: readers.read_all(run, "rejected", url, rejected))
     if api.is_secure(url):
         run.insist(f"the audit record from {url}", lambda: read_audit(run, url))

@@ -7,6 +7,7 @@ const REASONS = {
   late: (count) => `${counted(count, "row")} came late`,
   delayed: () => "the cluster delayed rows",
   lost: () => "records may have been lost, or are in doubt",
+  rejected: () => "rows were rejected",
 };
 
 export class Notices {

@@ -8,7 +8,6 @@ import dev.millrace.records.MillraceException;
 import dev.millrace.records.Notice;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -100,14 +99,9 @@ final class ResultLine {
         }
     }
 
-    /** A cause that a later release adds is taken for a loss, so that it is not passed over. */
     Notice notice() {
-        String word = Json.field(shortfall, "cause", String.class);
         return new Notice(
-                Arrays.stream(Notice.Cause.values())
-                        .filter(cause -> cause.word().equals(word))
-                        .findAny()
-                        .orElse(Notice.Cause.LOST),
+                Notice.Cause.ofWord(Json.field(shortfall, "cause", String.class)),
                 Json.field(shortfall, "from", Long.class),
                 Json.field(shortfall, "to", Long.class),
                 shortfall.get("count") instanceof Long count ? count : 0,

@@ -54,8 +54,7 @@ final class LossLines {
             return Optional.of(before.with(before.told().plusStopOf(life)));
         }
         if (line.get("short") instanceof Map<?, ?> stretch) {
-            Notice.Cause cause =
-                    Notice.Cause.LOST.word().equals(stretch.get("cause")) ? Notice.Cause.LOST : Notice.Cause.DELAYED;
+            Notice.Cause cause = Notice.Cause.ofWord(Json.field(stretch, "cause", String.class));
             Notice notice = new Notice(
                     cause, Json.field(stretch, "from", Long.class), Json.field(stretch, "to", Long.class), 0);
             return Optional.of(before.with(before.told().plus(notice)));

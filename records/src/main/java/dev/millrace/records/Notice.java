@@ -1,5 +1,6 @@
 package dev.millrace.records;
 
+import java.util.Arrays;
 import java.util.Locale;
 
 /**
@@ -21,7 +22,17 @@ public record Notice(Cause cause, long from, long to, long count, long at, boole
         DELAYED,
 
         /** Acknowledged records or results may be gone. */
-        LOST;
+        LOST,
+        /** Rows could not be taken, and went to their stream's stream of rejected rows. Only from level 9. */
+        REJECTED;
+
+        /** One that a later release adds is taken for a loss, so that it is not passed over. */
+        public static Cause ofWord(String word) {
+            return Arrays.stream(values())
+                    .filter(cause -> cause.word().equals(word))
+                    .findAny()
+                    .orElse(LOST);
+        }
 
         /** As JSON spells it. */
         public String word() {
@@ -65,6 +76,7 @@ public record Notice(Cause cause, long from, long to, long count, long at, boole
             case LATE -> count + (count == 1 ? " row" : " rows") + " came late";
             case DELAYED -> "rows were held up";
             case LOST -> "records or results were lost";
+            case REJECTED -> "rows were rejected";
         };
     }
 }

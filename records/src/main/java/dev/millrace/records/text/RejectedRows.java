@@ -30,6 +30,12 @@ public final class RejectedRows {
         return stream.key().endsWith(SUFFIX) ? stream : new Name(stream.written() + SUFFIX, stream.quoted());
     }
 
+    /** The other way. */
+    public static Name streamOf(Name companion) {
+        String written = companion.written();
+        return new Name(written.substring(0, written.length() - SUFFIX.length()), companion.quoted());
+    }
+
     /** Whether a stream is some stream's companion. */
     public static boolean areKeptIn(Name stream, Schema schema) {
         return stream.key().endsWith(SUFFIX) && fit(schema);

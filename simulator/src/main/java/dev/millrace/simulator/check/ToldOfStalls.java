@@ -76,7 +76,7 @@ final class ToldOfStalls implements Promise {
 
     private static boolean hasCause(Notice notice, Life life, History history) {
         return switch (notice.cause()) {
-            case LATE -> false;
+            case LATE, REJECTED -> false;
             case LOST -> history.hasDoubtIn(notice.from(), notice.to());
             case DELAYED ->
                 life.spec().window() != null

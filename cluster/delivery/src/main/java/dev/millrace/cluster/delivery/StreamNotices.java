@@ -29,7 +29,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells one subscriber of the stalls and losses that the view has, wherever they reach a window that its cursors have yet to pass. A shard
+ * Tells one subscriber of the stalls, losses and rejected rows that the view has, wherever they reach a window that its cursors have yet to pass. A shard
  * gives nothing for a window that they left empty, so nothing else would.
  */
 final class StreamNotices {
@@ -101,6 +101,9 @@ final class StreamNotices {
     /** By stream, where the newest loss at a source ends that has been told. */
     private final Map<Integer, Long> lastSourceLosses = new HashMap<>();
 
+    /** The same for rejected rows. */
+    private final Map<Integer, Long> lastRejections = new HashMap<>();
+
     private final Queue<Telling> tellings = new ArrayDeque<>(0);
     private PlanFacts plans = new PlanFacts();
     private boolean isCatchingUp;
@@ -153,6 +156,7 @@ final class StreamNotices {
         if (sourceLossVersion != view.sourceLosses().version()) {
             sourceLossVersion = view.sourceLosses().version();
             tellNewSourceLosses();
+            tellNewRejections();
         }
     }
 
@@ -171,6 +175,28 @@ final class StreamNotices {
                 .filter(loss -> loss.at() <= lastLossAt)
                 .forEach(loss -> tellLoss(loss, audience));
         tellSourceLosses(view.sourceLosses().all().filter(this::isTold).toList(), List.of(), audience);
+        view.sourceLosses()
+                .rejections()
+                .filter(rows -> rows.span().from() < lastRejections.getOrDefault(rows.streamId(), 0L))
+                .forEach(rows -> tellRejection(rows, audience));
+    }
+
+    /** Of a stretch that has grown, only the new part is told. */
+    private void tellNewRejections() {
+        List<Change.SourceLost> news = view.sourceLosses()
+                .rejections()
+                .filter(rows -> rows.span().to() > lastRejections.getOrDefault(rows.streamId(), 0L))
+                .toList();
+        List<Audience> audience = news.isEmpty() ? List.of() : everyone();
+        for (Change.SourceLost rows : news) {
+            long from = Math.max(rows.span().from(), lastRejections.getOrDefault(rows.streamId(), 0L));
+            tellRejection(new Change.SourceLost(rows.streamId(), new Gap(from, rows.span().to())), audience);
+            lastRejections.put(rows.streamId(), rows.span().to());
+        }
+    }
+
+    private void tellRejection(Change.SourceLost rows, List<Audience> audience) {
+        tell(Notice.Cause.REJECTED, audience, () -> new SourceReaders(view, plans).hitsOf(rows));
     }
 
     private void tellNewSourceLosses() {

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.sequencer;
 
+import dev.millrace.cluster.sequencer.batches.RejectionRule;
 import dev.millrace.cluster.placement.FloorRule;
 import dev.millrace.cluster.placement.Lookalikes;
 import dev.millrace.cluster.placement.SplitRule;
@@ -105,6 +106,7 @@ public final class SequencerState {
     private final DerivedRule derived = new DerivedRule(view, registry, this::make);
     private final BatchJudge judge = new BatchJudge(view, registry, producers, conditions, derived);
     private final HoldRule holdRule = new HoldRule(view, registry.watermarks(), producers::acceptedAt, this::make);
+    private final RejectionRule rejections = new RejectionRule(view, registry.watermarks(), this::make);
     private final LossRule lossRule = new LossRule(view, origins, registry, audit, this::make);
     private final Membership membership = new Membership(view, origins, this::make);
     private final Cases<Decision> decisions = Cases.of(Decision.class, this::declare);
@@ -238,6 +240,7 @@ public final class SequencerState {
                 long firstOffset = nextOffsets.computeIfAbsent(batch.streamId(), view::nextOffset);
                 BatchJudge.Verdict verdict = judge.log(batch, time, firstOffset);
                 batches.add(verdict.batch());
+                rejections.note(verdict, time);
                 registry.watermarks().noteProducers(batch, envelope.submission(), verdict.batch(), time);
                 nextOffsets.put(batch.streamId(), firstOffset + verdict.batch().rowCount());
                 receipts.add(receipt(envelope, verdict.outcome()));
@@ -256,6 +259,7 @@ public final class SequencerState {
                 noteOutOfStep(outOfStep, new Gap(lastTime, time));
             }
         }
+        rejections.finishTick();
         registry.watermarks().move(lastTime, time, this::make);
         derived.move(changes, lastTime);
         carryOut(others, inInstalments, proposal.decisions(), receipts);

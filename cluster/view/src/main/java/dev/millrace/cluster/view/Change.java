@@ -112,7 +112,8 @@ public sealed interface Change
                 Change.StreamRecalled,
                 Change.WeakMarksKept,
                 Change.WindowsDoubted,
-                Change.RowsWhole {
+                Change.RowsWhole,
+                Change.RowsRejected {
     /** Up to the tick with this time, the log is judged by the edition before. In a new cluster that is the first tick. */
     interface NewRules {
         Edition edition();
@@ -306,6 +307,9 @@ public sealed interface Change
 
     /** A source has lost rows that would have been accepted in this span. It ends later than the stream's last such span. */
     record SourceLost(int streamId, Gap span) implements Change {}
+
+    /** Rows that were meant for the stream in this stretch of {@code accepted_at} are among its rejected rows. Only from level 9. */
+    record RowsRejected(int streamId, Gap span) implements Change {}
 
     /** Only in a snapshot: where the watermarks that follow the data stood when each loss began. */
     record WatermarksAtLosses(List<WatermarkMoved> all) implements Change {}
