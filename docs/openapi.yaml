@@ -69,6 +69,7 @@ paths:
         - $ref: "#/components/parameters/ProducerSeq"
         - $ref: "#/components/parameters/ProducerAfter"
         - $ref: "#/components/parameters/Prefer"
+        - $ref: "#/components/parameters/Witness"
         - name: Sent-Through
           in: header
           description: >-
@@ -507,6 +508,11 @@ components:
     From: {name: from, in: query, schema: {type: integer, format: int64, minimum: 0, default: 0}}
     ProducerId:
       {name: Producer-Id, in: header, description: With Producer-Seq it makes a retry safe, schema: {type: string}}
+    Witness:
+      name: Witness
+      in: header
+      description: The highest accepted_at that this writer has been given. If the log never had it, subscribers are told, and the reply has the header Lost-Since
+      schema: {type: integer, format: int64, minimum: 0}
     ProducerSeq: {name: Producer-Seq, in: header, schema: {type: integer, format: int64, minimum: 0}}
     SentAt:
       name: Sent-At
@@ -605,6 +611,7 @@ components:
                 type: [integer, "null"]
                 description: The last at or notice_progress handled. With none, late notices begin where after closed
               life: {type: [integer, "null"], description: The name's last entry in lives}
+              witness: {type: [integer, "null"], description: The last witness of a progress line}
               raised: {type: boolean, description: Begin with what an alarm has raised}
               ended: {type: boolean, description: "If the name is unknown, await its next query"}
     ResultLine:
@@ -623,6 +630,7 @@ components:
         notice_progress: {$ref: "#/components/schemas/Time"}
         notices_after: {type: object, additionalProperties: {$ref: "#/components/schemas/Time"}}
         lives: {type: object, additionalProperties: {$ref: "#/components/schemas/Time"}}
+        witness: {$ref: "#/components/schemas/Time"}
         short:
           type: object
           description: The windows that overlap this span may lack rows

@@ -15,7 +15,7 @@ The first fix for a rename passed its test and failed the script, since a starti
 Taking the times of the folders above for a sign was tried, and undone. `rsync -a` of an unrelated file gave every query `lost` lines, and any new file hid a true rename.
 Giving the witness a new name each second would have been simpler. But a copy of a running node could then miss it altogether, and would show less than before.
 
-**Still open, and why no fix is possible.** An original may be out of reach while its copy runs: on a volume that is not mounted, on another host, moved elsewhere whole or in parts, or as a snapshot. One that 0.4.0 last used has no note, so its copy cannot find it. Nor can an original find a copy that has been renamed. Take two histories. In one, all voters stop for a day. In the other, they run on copies for that day, and then go back.
+**Why the nodes alone cannot tell.** An original may be out of reach while its copy runs: on a volume that is not mounted, on another host, moved elsewhere whole or in parts, or as a snapshot. One that 0.4.0 last used has no note, so its copy cannot find it. Nor can an original find a copy that has been renamed. Take two histories. In one, all voters stop for a day. In the other, they run on copies for that day, and then go back.
 At the next start, every byte and time that any node can read is the same in both. So a rule that tells of a loss in the second also tells of one after each power cut, and marks every query.
 
 | Other way | Why not |
@@ -26,7 +26,9 @@ At the next start, every byte and time that any node can read is the same in bot
 
 An [archive](g1-backup-destroys-only-copy.md) does tell, by refusing the next backup. A copy that was still being made when its node died can also have an older log beside the last witness.
 
-**Tests.** Two more cases of `FileDiskTest.aFolderThatWasCopiedWithNewTimes...`, and those whose names begin with `soIs`. `soIsAnOriginalThatWasOutOfReach...` is marked.
+**Tests.** Two more cases of `FileDiskTest.aFolderThatWasCopiedWithNewTimes...`, and those whose names begin with `soIs`.
 
 **Cost.** A voter replaces one small file with each sync of its log. A copy writes one empty file in its original, so going back after trying out copies on the same host is told as a possible loss.
 Renaming every stopped node's folder, or `chmod` on the folders alone, is now told as a possible loss.
+
+Since 0.6.0, [clients are witnesses](../witnesses.md).

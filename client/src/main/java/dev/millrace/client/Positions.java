@@ -24,6 +24,11 @@ final class Positions {
     private final long[] after;
     private final long[] noticesAfter;
     private final long[] lives;
+
+    /** Those that the cursors came with, until a progress line gives one for all. */
+    private final long[] firstWitnesses;
+
+    private long witness = UNKNOWN;
     private final BitSet live = new BitSet();
 
     /** Those that have ended are still asked for, since a later query may take the name. The cluster may have forgotten these. */
@@ -48,6 +53,7 @@ final class Positions {
         after = timesOf(cursors, Cursor::after);
         noticesAfter = timesOf(cursors, Cursor::noticesAfter);
         lives = timesOf(cursors, Cursor::life);
+        firstWitnesses = timesOf(cursors, Cursor::witness);
 
         for (int index = 0; index < names.size(); index++) {
             live.set(index, !ended.contains(names.get(index)));
@@ -115,6 +121,11 @@ final class Positions {
 
     synchronized void onNoticeProgress(long time) {
         noticeProgress = Math.max(noticeProgress, time);
+    }
+
+    /** A node gives one only once it has checked those that it was sent. */
+    synchronized void onWitness(long heardOf) {
+        witness = Math.max(witness, heardOf);
     }
 
     synchronized void onLife(int index, long startsAt) {
@@ -197,6 +208,10 @@ final class Positions {
     }
 
     synchronized Cursor cursor(int index) {
+        return placeOf(index).withWitness(ifKnown(witness == UNKNOWN ? firstWitnesses[index] : witness));
+    }
+
+    private Cursor placeOf(int index) {
         if (awaitingRaised.get(index) && !forgotten.get(index)) {
             return new Cursor(
                     names.get(index), OptionalLong.empty(), true, ifKnown(noticesAfter[index]), OptionalLong.empty());

@@ -34,6 +34,7 @@ final class ResultLine {
     Map<String, Object> lives = Map.of();
     Map<String, Object> noticesAfter = Map.of();
     long noticeProgress = ABSENT;
+    long witness = ABSENT;
     Map<String, Object> shortfall = Map.of();
     long at;
 
@@ -69,6 +70,7 @@ final class ResultLine {
                 case "lives" -> line.lives = Json.readObject(parser);
                 case "notices_after" -> line.noticesAfter = Json.readObject(parser);
                 case "notice_progress" -> line.noticeProgress = parser.getLongValue();
+                case "witness" -> line.witness = parser.getLongValue();
                 case "gap" -> line.gap = value == JsonToken.VALUE_TRUE;
                 case "as_of" -> line.asOf = parser.getLongValue();
                 case "held_back" -> line.heldBack = parser.getIntValue();

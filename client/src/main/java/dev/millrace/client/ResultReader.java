@@ -78,6 +78,7 @@ final class ResultReader implements LineFeed.Reader {
                 writeIfPresent("after", cursor.after(), json);
                 writeIfPresent("notices_after", cursor.noticesAfter(), json);
                 writeIfPresent("life", cursor.life(), json);
+                writeIfPresent("witness", cursor.witness(), json);
                 if (positions.isForgotten(index)) {
                     json.writeBooleanField("ended", true);
                 }
@@ -251,6 +252,7 @@ final class ResultReader implements LineFeed.Reader {
             positions.skipNoticesThrough(positions.indexOf(query), Json.field(line.noticesAfter, query, Long.class));
         }
         positions.onNoticeProgress(line.noticeProgress);
+        positions.onWitness(line.witness);
         for (String query : line.lives.keySet()) {
             int index = positions.indexOf(query);
             long startsAt = Json.field(line.lives, query, Long.class);

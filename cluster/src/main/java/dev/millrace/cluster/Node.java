@@ -1,5 +1,8 @@
 package dev.millrace.cluster;
 
+import dev.millrace.cluster.access.Witnesses;
+import dev.millrace.engine.time.Gap;
+import java.util.Optional;
 import dev.millrace.cluster.access.Administration;
 import dev.millrace.cluster.access.Backend;
 import dev.millrace.cluster.access.Gate;
@@ -163,6 +166,11 @@ public final class Node implements Backend {
             parts.timedProducers.note(stream, number);
             parts.entrance.ingest(new Ingest(stream, format, body, number, client), reply);
         });
+    }
+
+    @Override
+    public CompletableFuture<Optional<Gap>> hearWitness(long acceptedAt) {
+        return onLoop(reply -> Witnesses.hear(parts.ticks, acceptedAt, reply));
     }
 
     @Override

@@ -31,6 +31,8 @@ final class CursorFile {
     private final Map<String, Long> positions = new TreeMap<>();
     private final Map<String, Long> noticesAfter = new TreeMap<>();
     private final Map<String, Long> lives = new TreeMap<>();
+    private final Map<String, Long> witnesses = new TreeMap<>();
+
     /** By name, the {@code ends_at} of a query that is not known to have a successor. */
     private final Map<String, Long> ends = new TreeMap<>();
 
@@ -70,6 +72,7 @@ final class CursorFile {
             readTimes(fields, positions);
             readTimes(rest.get("notices_after"), noticesAfter);
             readTimes(rest.get("lives"), lives);
+            readTimes(rest.get("witnesses"), witnesses);
             readTimes(rest.get("ends"), ends);
             return rest;
         } catch (MillraceException e) {
@@ -99,7 +102,7 @@ final class CursorFile {
     synchronized Optional<Cursor> cursorOf(String query) {
         return Optional.ofNullable(positions.get(query))
                 .map(after -> new Cursor(
-                        query, OptionalLong.of(after), false, timeOf(query, noticesAfter), timeOf(query, lives)));
+                        query, OptionalLong.of(after), false, timeOf(query, noticesAfter), timeOf(query, lives), timeOf(query, witnesses)));
     }
 
     private static OptionalLong timeOf(String query, Map<String, Long> times) {
@@ -121,6 +124,7 @@ final class CursorFile {
     synchronized void advance(Cursor cursor) {
         cursor.after().ifPresent(after -> raise(positions, cursor.query(), after));
         cursor.noticesAfter().ifPresent(at -> raise(noticesAfter, cursor.query(), at));
+        cursor.witness().ifPresent(witness -> raise(witnesses, cursor.query(), witness));
     }
 
     synchronized void setLife(String query, long startsAt) {
@@ -169,16 +173,11 @@ final class CursorFile {
             json.writeStartObject();
             writeTimes(positions, json);
             json.writeObjectFieldStart(REST);
-            json.writeObjectFieldStart("notices_after");
-            writeTimes(noticesAfter, json);
-            json.writeEndObject();
-            json.writeObjectFieldStart("lives");
-            writeTimes(lives, json);
-            json.writeEndObject();
+            writeTimes("notices_after", noticesAfter, json);
+            writeTimes("lives", lives, json);
+            writeTimes("witnesses", witnesses, json);
             if (!ends.isEmpty()) {
-                json.writeObjectFieldStart("ends");
-                writeTimes(ends, json);
-                json.writeEndObject();
+                writeTimes("ends", ends, json);
             }
             if (printed != null) {
                 json.writeStringField("output", printed.identity());
@@ -200,6 +199,12 @@ final class CursorFile {
                     "cannot write the cursor file " + path + ": " + e.getClass().getSimpleName());
         }
         changed = false;
+    }
+
+    private static void writeTimes(String field, Map<String, Long> times, JsonGenerator json) throws IOException {
+        json.writeObjectFieldStart(field);
+        writeTimes(times, json);
+        json.writeEndObject();
     }
 
     private static void writeTimes(Map<String, Long> times, JsonGenerator json) throws IOException {

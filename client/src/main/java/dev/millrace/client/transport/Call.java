@@ -290,6 +290,13 @@ final class Call {
         }
     }
 
+    private Request.Habits habits() {
+        return new Request.Habits(
+                policy.spreads() && route.canFollow(),
+                policy.retriesRefusals(),
+                request.number() == null ? Witness.NONE : dispatcher.witness().toSend(Dispatcher.nowMs()));
+    }
+
     private long remainingMs() {
         return policy.timeoutMs() - (Dispatcher.nowMs() - startedAtMs);
     }
@@ -332,7 +339,7 @@ final class Call {
         private @Nullable Attempt lead;
 
         Attempt(Node node, Request sent, @Nullable Attempt lead) {
-            super(node, sent.by(new Request.Habits(policy.spreads() && route.canFollow(), policy.retriesRefusals())));
+            super(node, sent.by(habits()));
             this.lead = lead;
         }
 
@@ -372,6 +379,7 @@ final class Call {
         private void onServed(Bytes replyBody) {
             node.onServed();
             if (request.number() != null) {
+                tell(dispatcher.witness(), replyBody);
                 route.onServedBy(node);
                 node.service().onServed(sentAtMs, Dispatcher.nowMs());
             }

@@ -39,6 +39,7 @@ public final class Dispatcher {
     private final Map<Node, ConnectionPool> pools = new HashMap<>();
     private final Hedging hedging;
     private final RecentServers servers;
+    private final Witness witness;
     private final Set<CompletableFuture<?>> unfinished;
     private final AtomicBoolean closed;
     private final int connectionBudget;
@@ -55,6 +56,7 @@ public final class Dispatcher {
                 TASKS_BETWEEN_READS_MS);
         hedging = new Hedging();
         servers = new RecentServers();
+        witness = new Witness();
         unfinished = ConcurrentHashMap.newKeySet();
         closed = new AtomicBoolean();
         this.connectionBudget = connectionBudget;
@@ -65,9 +67,14 @@ public final class Dispatcher {
         loop = host.loop;
         hedging = host.hedging;
         servers = host.servers;
+        witness = host.witness;
         unfinished = host.unfinished;
         closed = host.closed;
         this.connectionBudget = connectionBudget;
+    }
+
+    Witness witness() {
+        return witness;
     }
 
     static long nowMs() {

@@ -1,5 +1,6 @@
 package dev.millrace.client.transport;
 
+import dev.millrace.records.Hindsight;
 import dev.millrace.records.wire.Bytes;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -20,6 +21,7 @@ abstract class Exchange implements ConnectionPool.Waiter, Connection.Receiver {
     private @Nullable Connection connection;
     private int status;
     private @Nullable String nextNode;
+    private @Nullable String lostSince;
     private @Nullable Future<?> timer;
     private boolean over;
 
@@ -67,6 +69,14 @@ abstract class Exchange implements ConnectionPool.Waiter, Connection.Receiver {
         return nextNode;
     }
 
+    /** Gives a successful reply to the witness that the request may have carried. */
+    final void tell(Witness witness, Bytes replyBody) {
+        if (lostSince != null) {
+            witness.onLoss(Long.parseLong(lostSince));
+        }
+        witness.onReply(replyBody, request.habits().witness(), Dispatcher.nowMs());
+    }
+
     final boolean isSent() {
         return connection != null;
     }
@@ -96,6 +106,7 @@ abstract class Exchange implements ConnectionPool.Waiter, Connection.Receiver {
     public final void onHead(HttpResponse head) {
         status = head.status().code();
         nextNode = head.headers().get("Next-Node");
+        lostSince = head.headers().get(Hindsight.LOST_SINCE);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.millrace.client.transport;
 
+import dev.millrace.records.Hindsight;
 import dev.millrace.records.Condition;
 import dev.millrace.records.Consent;
 import dev.millrace.records.Pipelining;
@@ -37,9 +38,10 @@ public record Request(
      *
      * @param follows it will go to the node that the reply names
      * @param waits it would send the request again after a 429
+     * @param witness see {@link Witness}
      */
-    record Habits(boolean follows, boolean waits) {
-        static final Habits NONE = new Habits(false, false);
+    record Habits(boolean follows, boolean waits, long witness) {
+        static final Habits NONE = new Habits(false, false, Witness.NONE);
     }
 
     public static final String SUBSCRIBE_PATH = "/v1/subscribe";
@@ -126,6 +128,9 @@ public record Request(
         }
         if (habits.follows()) {
             headers.add("Follows-Next-Node", "true");
+        }
+        if (habits.witness() != Witness.NONE) {
+            headers.add(Hindsight.WITNESS, Long.toString(habits.witness()));
         }
         return http;
     }

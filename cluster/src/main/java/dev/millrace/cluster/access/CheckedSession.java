@@ -1,5 +1,7 @@
 package dev.millrace.cluster.access;
 
+import dev.millrace.engine.time.Gap;
+import java.util.Optional;
 import dev.millrace.cluster.admission.Client;
 import dev.millrace.cluster.definitions.KeptResults;
 import dev.millrace.cluster.definitions.LiveNames;
@@ -116,6 +118,11 @@ final class CheckedSession implements Session {
             var unused = reply.whenComplete((ack, refusal) -> noteRefusal(stream, number, refusal));
         }
         return reply;
+    }
+
+    @Override
+    public CompletableFuture<Optional<Gap>> hearWitness(long acceptedAt) {
+        return checked(() -> node.hearWitness(acceptedAt), Role.INGEST);
     }
 
     /** A protocol calls it only for a request whose roles it has checked. */

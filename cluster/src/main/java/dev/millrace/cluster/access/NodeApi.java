@@ -1,5 +1,7 @@
 package dev.millrace.cluster.access;
 
+import dev.millrace.engine.time.Gap;
+import java.util.Optional;
 import dev.millrace.cluster.definitions.KeptResults;
 import dev.millrace.cluster.definitions.LiveNames;
 import dev.millrace.cluster.delivery.Cursor;
@@ -43,6 +45,9 @@ public interface NodeApi {
     CompletableFuture<OnTime> onTime(StreamInfo stream);
 
     CompletableFuture<Ack> ingest(String stream, RecordFormat format, Bytes body, @Nullable ProducerNumber number);
+
+    /** Takes the last {@code accepted_at} that a writer was given. If this log never had that tick, it tells of the loss and gives its stretch. */
+    CompletableFuture<Optional<Gap>> hearWitness(long acceptedAt);
 
     /**
      * Follows a step that comes before {@link #ingest}. If it is slow or refuses the records, they do not become late by that.

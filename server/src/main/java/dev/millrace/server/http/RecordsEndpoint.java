@@ -1,5 +1,12 @@
 package dev.millrace.server.http;
 
+import java.util.concurrent.CompletableFuture;
+import dev.millrace.records.MillraceException;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.Hindsight;
+import dev.millrace.records.wire.Bytes;
+import java.util.function.Function;
+import java.util.Objects;
 import dev.millrace.cluster.access.Session;
 import dev.millrace.records.Ack;
 import dev.millrace.records.Limits;
@@ -13,12 +20,17 @@ import org.jspecify.annotations.Nullable;
 record RecordsEndpoint(Session node, String stream, boolean followsAdvice, Executor thread) {
     private static final AsciiString BACKLOG_MS = AsciiString.cached(AckReply.BACKLOG_MS);
     private static final AsciiString NEXT_NODE = AsciiString.cached(AckReply.NEXT_NODE);
+    private static final AsciiString WITNESS = AsciiString.cached(Hindsight.WITNESS);
+    private static final AsciiString LOST_SINCE = AsciiString.cached(Hindsight.LOST_SINCE);
     private static final AsciiString FOLLOWS_NEXT_NODE = AsciiString.cached("Follows-Next-Node");
 
     static Call ingest(Request request) {
         IngestHead head = IngestHead.of(request.headers(), request.url());
         boolean follows = request.headers().containsValue(FOLLOWS_NEXT_NODE, "true", true);
         RecordsEndpoint endpoint = new RecordsEndpoint(request.node(), request.name(), follows, request.thread());
+        if (request.headers().contains(WITNESS)) {
+            return endpoint.callFor(head, Requests.count(Hindsight.WITNESS, request.headers().get(WITNESS)));
+        }
         Call call = endpoint.callFor(head);
         return IngestHead.statesOnlyNumbers(request.headers(), request.url())
                 ? call.repeatedBy(number -> endpoint.callFor(new IngestHead(number, head.formatOfRows())))
@@ -26,22 +38,44 @@ record RecordsEndpoint(Session node, String stream, boolean followsAdvice, Execu
     }
 
     private Call callFor(IngestHead head) {
-        ProducerNumber number = head.number();
-        return new Call(
-                Limits.INGEST_BODY_BYTES,
-                body -> node.ingest(stream, head.formatOf(body), body, number)
-                        .handleAsync((ack, failure) -> replyTo(number, ack, failure), thread),
-                refusal -> node.noteRefusal(stream, number, refusal));
+        return callOf(head, body -> ingest(head, body)
+                .handleAsync((ack, failure) -> replyTo(head.number(), ack, failure), thread));
     }
 
-    private Reply replyTo(@Nullable ProducerNumber number, Ack ack, @Nullable Throwable failure) {
+    /** The writer gives up its witness once it has an ack, so that waits until the witness has been heard. */
+    private Call callFor(IngestHead head, long witness) {
+        return callOf(head, body -> {
+            CompletableFuture<Ack> acked = ingest(head, body);
+            return acked.thenCompose(ack -> node.hearWitness(witness).exceptionally(failure -> {
+                        throw new MillraceException(
+                                head.number() == null ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.UNAVAILABLE,
+                                "the records were saved, but the witness could not be checked");
+                    }))
+                    .handleAsync(
+                            (lost, failure) -> failure == null && lost.isPresent()
+                                    ? Reply.ok(acked.join()).with(LOST_SINCE, lost.get().from())
+                                    : replyTo(head.number(), failure == null ? acked.join() : null, failure),
+                            thread);
+        });
+    }
+
+    private Call callOf(IngestHead head, Function<Bytes, CompletableFuture<? extends Reply>> run) {
+        return new Call(
+                Limits.INGEST_BODY_BYTES, run, refusal -> node.noteRefusal(stream, head.number(), refusal));
+    }
+
+    private CompletableFuture<Ack> ingest(IngestHead head, Bytes body) {
+        return node.ingest(stream, head.formatOf(body), body, head.number());
+    }
+
+    private Reply replyTo(@Nullable ProducerNumber number, @Nullable Ack ack, @Nullable Throwable failure) {
         String next = number == null ? null : node.nextNode(number, followsAdvice);
-        if (failure == null && AckReply.canSay(ack)) {
+        if (ack != null && AckReply.canSay(ack)) {
             return new AckReply(ack, next, node.backlogMs());
         }
-        Reply.Whole reply = failure == null
+        Reply.Whole reply = ack != null
                 ? Reply.ok(ack)
-                : Reply.error(Reply.refusalIn(failure).orElseThrow(() -> new CompletionException(failure)));
+                : Reply.error(Reply.refusalIn(Objects.requireNonNull(failure)).orElseThrow(() -> new CompletionException(failure)));
         return (next == null ? reply : reply.with(NEXT_NODE, next)).with(BACKLOG_MS, node.backlogMs());
     }
 }

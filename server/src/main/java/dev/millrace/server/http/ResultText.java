@@ -34,7 +34,8 @@ final class ResultText {
             @Nullable Map<String, Long> after,
             @Nullable Map<String, Long> noticesAfter,
             @Nullable Map<String, Long> lives,
-            @Nullable List<String> goingOn) {}
+            @Nullable List<String> goingOn,
+            @Nullable Long witness) {}
 
     record EndLine(String query, long endsAt, @Nullable List<String> goingOn) {}
 
@@ -146,6 +147,9 @@ final class ResultText {
             out.writeStartObject();
             out.writeFieldName(PROGRESS);
             out.writeNumber(progress.time());
+            if (progress.witness() != null) {
+                out.writeNumberField("witness", progress.witness());
+            }
             out.writeEndObject();
             out.writeRaw('\n');
         } else {
@@ -183,7 +187,8 @@ final class ResultText {
                     unlessEmpty(after),
                     notices == null ? null : unlessEmpty(notices.ahead()),
                     unlessEmpty(progress.lives()),
-                    told(progress.goingOn()));
+                    told(progress.goingOn()),
+                    progress.witness());
         }
         if (line instanceof ResultLine.Ended ended) {
             return new EndLine(

@@ -17,7 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Reads {@code {"queries": [{"name", "after", "notices_after", "life", "raised"}]}}. An unknown field is refused, since it may be a misspelt "after". */
+/** Reads {@code {"queries": [{"name", "after", "notices_after", "life", "witness", "raised"}]}}. An unknown field is refused, since it may be a misspelt "after". */
 final class SubscribeBody {
     private static final JsonFactory JSON = JsonFactory.builder()
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
@@ -62,13 +62,14 @@ final class SubscribeBody {
         Long after = null;
         Long noticesAfter = null;
         Long life = null;
+        Long witness = null;
         boolean raised = false;
         boolean ended = false;
         for (String field = in.nextFieldName(); field != null; field = in.nextFieldName()) {
             expect(
-                    List.of("name", "after", "notices_after", "life", "raised", "ended")
+                    List.of("name", "after", "notices_after", "life", "witness", "raised", "ended")
                             .contains(field),
-                    "\"notices_after\", \"life\", \"raised\", \"name\" or \"after\", not \"" + field + "\"");
+                    "\"witness\", \"notices_after\", \"life\", \"raised\", \"name\" or \"after\", not \"" + field + "\"");
             JsonToken value = in.nextToken();
             if (field.equals("name")) {
                 expect(value == JsonToken.VALUE_STRING, "text for \"name\"");
@@ -83,13 +84,15 @@ final class SubscribeBody {
                 noticesAfter = readTime(field);
             } else if (field.equals("life")) {
                 life = readTime(field);
+            } else if (field.equals("witness")) {
+                witness = readTime(field);
             } else {
                 after = readTime(field);
             }
         }
         expect(!name.isEmpty(), "the field \"name\"");
         expect(!raised || after == null, "\"raised\" or \"after\", not both");
-        return new Cursor(name, after, raised, ended, noticesAfter, life);
+        return new Cursor(name, after, raised, ended, noticesAfter, life, witness);
     }
 
     private @Nullable Long readTime(String field) throws IOException {

@@ -1,5 +1,7 @@
 package dev.millrace.server.http;
 
+import dev.millrace.engine.time.Gap;
+import java.util.Optional;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -350,6 +352,11 @@ final class FakeNode implements Session, Gate {
     @Override
     public CompletableFuture<List<AuditEntry>> audit(long from) {
         throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<Optional<Gap>> hearWitness(long acceptedAt) {
+        return CompletableFuture.completedFuture(Optional.empty());
     }
 
     @Override

@@ -153,15 +153,6 @@ class FileDiskTest {
         assertThat(runIn(root)).isFalse();
     }
 
-    /** The copy cannot find the original, as if that were on a volume that is not mounted. */
-    @KnownBug(value = "G12", shows = "the older folder shows")
-    @Test
-    void soIsAnOriginalThatWasOutOfReachMeanwhile() throws Exception {
-        Path root = markedFolderAfter("cp -a data newer; rm -f newer/" + Whereabouts.FILE);
-        runIn(folder.resolve("newer"));
-        assertThat(runIn(root)).as("the older folder shows").isTrue();
-    }
-
     /** Whether the folder was found to be a copy. */
     private static boolean runIn(Path root) throws IOException {
         try (FileDisk disk = FileDisk.lock(root);

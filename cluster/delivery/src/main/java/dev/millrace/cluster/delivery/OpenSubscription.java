@@ -79,7 +79,7 @@ final class OpenSubscription implements Subscription {
         lateNotices = new LateNotices(this, all.followers(), twinLegs);
         streamNotices = new StreamNotices(view, tracks, outbox::add);
         hasCursorFromNow = starts.stream().anyMatch(Start::fromNow);
-        progress = new Progress(view, tracks, starts, isForUser && !hasCursorFromNow, lateNotices::takeProgress);
+        progress = new Progress(view, tracks, starts, isForUser && !hasCursorFromNow, lateNotices::takeProgress, streamNotices::witness);
     }
 
     void addTrack(Start start, UnaryOperator<QueryInfo> spelling) {
@@ -88,6 +88,7 @@ final class OpenSubscription implements Subscription {
         if (isForUser) {
             progress.nameLifeOf(track);
             lateNotices.add(track, start);
+            streamNotices.noteWitness(track, start.cursor().witness());
         }
     }
 

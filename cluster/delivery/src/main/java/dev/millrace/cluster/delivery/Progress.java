@@ -38,6 +38,7 @@ final class Progress {
 
     private final Supplier<ResultLine.@Nullable NoticeProgress> notices;
 
+    private final Supplier<@Nullable Long> witness;
     private long time;
     private long logTime;
     private boolean openedMeasured;
@@ -48,7 +49,9 @@ final class Progress {
             List<Track> tracks,
             List<Start> starts,
             boolean isResumed,
-            Supplier<ResultLine.@Nullable NoticeProgress> notices) {
+            Supplier<ResultLine.@Nullable NoticeProgress> notices,
+            Supplier<@Nullable Long> witness) {
+        this.witness = witness;
         this.notices = notices;
         this.view = view;
         this.tracks = tracks;
@@ -111,7 +114,7 @@ final class Progress {
             }
         }
         unnamed.clear();
-        return new ResultLine.Progress(time, toldLogTime, ahead, goingOn, notices.get(), lives);
+        return new ResultLine.Progress(time, toldLogTime, ahead, goingOn, notices.get(), lives, witness.get());
     }
 
     private List<Cursor> aheadAmong(Stream<Track> some) {

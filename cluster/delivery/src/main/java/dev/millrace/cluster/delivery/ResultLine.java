@@ -108,6 +108,7 @@ public sealed interface ResultLine
      * @param goingOn the names that have come to an end, and are since known to have a later query
      * @param notices only where a query can have late rows
      * @param lives by name, the {@code starts_at} of each query whose lines follow, unless the subscriber knows it
+     * @param witness for the subscriber's next cursors, from level 9
      */
     record Progress(
             long time,
@@ -115,10 +116,11 @@ public sealed interface ResultLine
             List<Cursor> ahead,
             List<String> goingOn,
             @Nullable NoticeProgress notices,
-            Map<String, Long> lives)
+            Map<String, Long> lives,
+            @Nullable Long witness)
             implements ResultLine {
         public Progress(long time, @Nullable Long logTime, List<Cursor> ahead, List<String> goingOn) {
-            this(time, logTime, ahead, goingOn, null, Map.of());
+            this(time, logTime, ahead, goingOn, null, Map.of(), null);
         }
 
         public Progress(long time) {

@@ -1,5 +1,7 @@
 package dev.millrace.cluster.delivery;
 
+import java.util.TreeMap;
+import java.util.NavigableMap;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Lives;
@@ -104,6 +106,9 @@ final class StreamNotices {
     /** The same for rejected rows. */
     private final Map<Integer, Long> lastRejections = new HashMap<>();
 
+    /** The names whose cursors have each witness. One waits here until the view has come as far. */
+    private final NavigableMap<Long, List<Track>> witnesses = new TreeMap<>();
+
     private final Queue<Telling> tellings = new ArrayDeque<>(0);
     private PlanFacts plans = new PlanFacts();
     private boolean isCatchingUp;
@@ -118,6 +123,18 @@ final class StreamNotices {
         this.view = view;
         this.tracks = tracks;
         this.out = out;
+    }
+
+    void noteWitness(Track track, @Nullable Long witness) {
+        if (witness != null) {
+            witnesses.computeIfAbsent(witness, none -> new ArrayList<>()).add(track);
+        }
+    }
+
+    /** For the subscriber to keep in place of its own. It has none while one of those is still to be checked. */
+    @Nullable
+    Long witness() {
+        return view.hearsWitnesses() && witnesses.isEmpty() && tellings.isEmpty() ? view.time() - 1 : null;
     }
 
     void onNewLife(Track track, QueryInfo life) {
@@ -146,6 +163,9 @@ final class StreamNotices {
     }
 
     private void findWhatIsDue() {
+        if (!witnesses.isEmpty()) {
+            hearWitnesses();
+        }
         if (!newcomers.isEmpty()) {
             tellNewcomers();
         }
@@ -158,6 +178,21 @@ final class StreamNotices {
             tellNewSourceLosses();
             tellNewRejections();
         }
+    }
+
+    /** A reader can choose any witness, so its proof is told to nobody else. */
+    private void hearWitnesses() {
+        Map<Long, List<Track>> due = witnesses.headMap(view.time());
+        Map<Gap, List<Audience>> byBreak = new LinkedHashMap<>();
+        due.forEach((witness, some) -> {
+            Gap lost = view.losses().breakAround(witness);
+            if (lost != null) {
+                byBreak.computeIfAbsent(lost, none -> new ArrayList<>()).addAll(livesOf(some));
+            }
+        });
+        due.clear();
+        byBreak.forEach((lost, audience) ->
+                tellLoss(new Change.LossNamed(null, lost.from(), lost.to(), 0, new long[0]), audience));
     }
 
     private void tellNewcomers() {
@@ -260,9 +295,13 @@ final class StreamNotices {
     }
 
     private List<Audience> everyone() {
-        List<Audience> everyone = new ArrayList<>();
-        tracks.forEach(track -> track.lives().forEach(life -> everyone.add(new Audience(track, life))));
-        return everyone;
+        return livesOf(tracks);
+    }
+
+    private static List<Audience> livesOf(List<Track> some) {
+        List<Audience> lives = new ArrayList<>();
+        some.forEach(track -> track.lives().forEach(life -> lives.add(new Audience(track, life))));
+        return lives;
     }
 
     private void tellNews() {

@@ -1,5 +1,7 @@
 package dev.millrace.cluster.sequencer;
 
+import dev.millrace.cluster.view.StreamInfo;
+import dev.millrace.engine.time.Gap;
 import dev.millrace.cluster.sequencer.commands.Decision;
 import dev.millrace.cluster.sequencer.commands.Proposal;
 import dev.millrace.cluster.sequencer.history.AuditLog;
@@ -82,6 +84,24 @@ final class LossRule {
             name(giveUp);
         } else if (submission instanceof Submission.RestartShard restart) {
             restart(restart);
+        } else if (submission instanceof Submission.Witness witness) {
+            hear(witness);
+        }
+    }
+
+    /** Any stream may have had records in the lost ticks, also from writers that keep no witness. */
+    private void hear(Submission.Witness witness) {
+        Gap between = view.losses().breakAround(witness.acceptedAt());
+        if (between == null || view.losses().isWitnessed(between)) {
+            return;
+        }
+        make.accept(new Change.LossWitnessed(between));
+        audit.addLostEnd(between.from(), view.time());
+        for (StreamInfo stream : view.catalog().liveStreams()) {
+            if (!stream.schema().isDerived() && stream.createdAt() <= between.from()) {
+                long to = Math.max(between.to(), view.sourceLosses().lastOf(stream.id()).to() + 1);
+                make.accept(new Change.SourceLost(stream.id(), new Gap(between.from(), to)));
+            }
         }
     }
 

@@ -113,7 +113,8 @@ public sealed interface Change
                 Change.WeakMarksKept,
                 Change.WindowsDoubted,
                 Change.RowsWhole,
-                Change.RowsRejected {
+                Change.RowsRejected,
+                Change.LossWitnessed {
     /** Up to the tick with this time, the log is judged by the edition before. In a new cluster that is the first tick. */
     interface NewRules {
         Edition edition();
@@ -310,6 +311,9 @@ public sealed interface Change
 
     /** Rows that were meant for the stream in this stretch of {@code accepted_at} are among its rejected rows. Only from level 9. */
     record RowsRejected(int streamId, Gap span) implements Change {}
+
+    /** A writer was answered in this stretch, in which this log has no tick. So the voters' folders were rolled back. Only from level 9. */
+    record LossWitnessed(Gap between) implements Change {}
 
     /** Only in a snapshot: where the watermarks that follow the data stood when each loss began. */
     record WatermarksAtLosses(List<WatermarkMoved> all) implements Change {}

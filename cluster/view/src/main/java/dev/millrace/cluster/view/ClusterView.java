@@ -381,6 +381,11 @@ public final class ClusterView {
         return sourceLosses;
     }
 
+    /** Whether every node reads a client's witness. See {@link NamedLosses#breakAround}. */
+    public boolean hearsWitnesses() {
+        return follows(Edition.NINTH);
+    }
+
     public NamedLosses losses() {
         return losses.named;
     }

@@ -21,6 +21,7 @@ final class LossPart implements ViewPart {
         changes.on(Change.ShardRestarted.class, restarted -> named.add(restarted));
         changes.on(Change.LossNamed.class, loss -> named.add(loss));
         changes.on(Change.LogResumed.class, resumed -> named.add(resumed));
+        changes.on(Change.LossWitnessed.class, loss -> named.add(loss));
         changes.on(Change.LossToldFrom.class, told -> named.add(told));
         changes.on(
                 Change.Cut.class,

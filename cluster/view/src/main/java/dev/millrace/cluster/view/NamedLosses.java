@@ -1,5 +1,7 @@
 package dev.millrace.cluster.view;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -22,6 +24,7 @@ public final class NamedLosses {
     private final Map<ShardId, Change.ShardRestarted> restarts = new LinkedHashMap<>();
     private final Map<Long, Change.LossToldFrom> toldByTime = new LinkedHashMap<>();
     private final List<Change.LogResumed> resumptions = new ArrayList<>();
+    private final Set<Change.LossWitnessed> witnessed = new LinkedHashSet<>();
     private final Map<ShardId, Change.StuckForkAccepted> stuckForks = new LinkedHashMap<>();
     private long acceptedAt;
     private boolean hasConsentEnded;
@@ -154,6 +157,24 @@ public final class NamedLosses {
                 .toList();
     }
 
+    /**
+     * Null unless a client's witness proves a loss that the log has not named. A witness is the {@code accepted_at} of a tick that the client heard
+     * of. If that tick lies where the log stood still between two runs, it was made from the same folders, which were then rolled back.
+     */
+    public @Nullable Gap breakAround(long witness) {
+        return resumptions.stream()
+                .map(Change.LogResumed::between)
+                .filter(between -> between.from() <= witness && witness < between.to() - 1)
+                .filter(between -> !hasNoTickAt(witness + 1))
+                .findAny()
+                .orElse(null);
+    }
+
+    /** Whether a writer has proved a loss in this break. */
+    public boolean isWitnessed(Gap between) {
+        return witnessed.contains(new Change.LossWitnessed(between));
+    }
+
     /** Leaves out those of a lost end. */
     public List<Tick> without(List<Tick> ticks) {
         return all.isEmpty()
@@ -170,6 +191,7 @@ public final class NamedLosses {
         changes.addAll(restarts.values());
         changes.addAll(toldByTime.values());
         changes.addAll(resumptions);
+        changes.addAll(witnessed);
         changes.add(new Change.LossAcceptedAt(acceptedAt));
         changes.addAll(stuckForks.values());
         if (hasConsentEnded) {
@@ -200,6 +222,10 @@ public final class NamedLosses {
 
     void add(Change.LogResumed resumed) {
         resumptions.add(resumed);
+    }
+
+    void add(Change.LossWitnessed loss) {
+        witnessed.add(loss);
     }
 
     void add(Change.LossToldFrom told) {

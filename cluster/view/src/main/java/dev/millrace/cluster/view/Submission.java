@@ -46,7 +46,8 @@ public sealed interface Submission
                 Submission.LowerFloor,
                 Submission.Consent,
                 Submission.NodeHeldUp,
-                Submission.LandingLate {
+                Submission.LandingLate,
+                Submission.Witness {
     /** Changes nothing. Its receipt is a tick that was committed after it was made. */
     record Barrier() implements Submission {}
 
@@ -92,6 +93,9 @@ public sealed interface Submission
     record RevokeToken(Caller caller, String name) implements Submission, OnBehalf {}
 
     record AcceptLoss(Caller caller) implements Submission, OnBehalf {}
+
+    /** A writer's word that it was given this {@code accepted_at}. See {@link NamedLosses#breakAround}. From the ninth edition. */
+    record Witness(long acceptedAt) implements Submission {}
 
     /** Begins every edition up to this level. */
     record FinalizeUpgrade(Caller caller, int level) implements Submission, OnBehalf {}

@@ -1,0 +1,12 @@
+package dev.millrace.records;
+
+/** The headers by which a writer tells what only it can know of the past, and is answered. */
+public final class Hindsight {
+    /** The highest {@code accepted_at} that it has been given. A log that never had that tick has been rolled back. */
+    public static final String WITNESS = "Witness";
+
+    /** In the reply to such a proof: the time after which acknowledged records are gone. */
+    public static final String LOST_SINCE = "Lost-Since";
+
+    private Hindsight() {}
+}
