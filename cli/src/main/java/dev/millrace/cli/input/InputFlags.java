@@ -85,7 +85,7 @@ public final class InputFlags {
             names = "--skip-lines",
             paramLabel = "START",
             description =
-                    "Leave out the lines of CSV whose first field starts so, such as totals or a footer. It may be repeated.")
+                    "Leave out the lines of CSV that start so, such as units, totals or a footer. Write empty fields as in ',,kW'. It may be repeated.")
     private List<String> notes = new ArrayList<>();
 
     @Option(

@@ -178,6 +178,30 @@ class RecordFileTest {
     }
 
     @Test
+    void aLoggersHeaderOfFourLinesIsNoRecord() throws IOException {
+        String names = "\"TOA5\",\"Station\",\"CR1000\",\"12345\"~\"ts\",\"mean_kw\"~";
+        String labels = "\"TS\",\"kW\"~\"\",\"Avg\"~";
+        String records = "\"2026-10-01 00:15:00\",1.5~\"2026-10-01 00:30:00\",\"NAN\"";
+        assertThat(read(write(names + labels + records), "--zone UTC --null NAN", 1))
+                .containsExactly(1.5, null);
+        assertThat(read(write(names + records), "--zone UTC --null NAN", 1))
+                .as("if they were deleted")
+                .containsExactly(1.5, null);
+        assertThatThrownBy(() -> read(write(names + labels + records), "--zone UTC", 1))
+                .hasMessageStartingWith("line 6")
+                .hasMessageEndingWith("give --null 'NAN'");
+    }
+
+    @Test
+    void theAdviceForALineOfUnitsAddsNoRecord() throws IOException {
+        String lines = "ts,mean_kw~,kW~2026-10-01T00:15:00Z,1.5~,2";
+        assertThatThrownBy(() -> read(write(lines), null, 1))
+                .hasMessageEndingWith("give --skip-lines ',kW'")
+                .hasMessageNotContaining("--null");
+        assertThat(read(write(lines), "--skip-lines ,kW", 1)).containsExactly(1.5, 2.0);
+    }
+
+    @Test
     void aTimeThatNeverCameMayBeShifted() throws IOException {
         assertThat(read(write("ts~2026-03-29 02:30"), "--zone Europe/Paris --shift-skipped-hour", 0))
                 .containsExactly(Instant.parse("2026-03-29T01:30:00Z").toEpochMilli());

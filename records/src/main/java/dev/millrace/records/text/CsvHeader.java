@@ -1,5 +1,6 @@
 package dev.millrace.records.text;
 
+import java.util.regex.Pattern;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
@@ -19,13 +20,19 @@ import org.jspecify.annotations.Nullable;
  * header is the line, and its separator the character, that yields the most of their names.
  *
  * @param line its line number, from 1
+ * @param lastLine that of the last line before the records
  * @param end where the records begin in the body
  * @param padded whether it has spaces beside its separators, which are then no part of any value
  * @param columns for each field, the stream's column or {@link ColumnFinder#NONE}
  */
-record CsvHeader(int line, int end, char separator, boolean padded, List<String> names, int[] columns) {
+record CsvHeader(int line, int lastLine, int end, char separator, boolean padded, List<String> names, int[] columns) {
     private static final char[] SEPARATORS = {',', ';', '\t', '|'};
     static final int MOST_LINES_SEARCHED = 20;
+
+    /** Campbell Scientific's loggers begin a file so. Its second line has the names, and the next two their units and how they were computed. */
+    private static final Pattern TOA5 = Pattern.compile("\"?TOA5\"?[,;\t]");
+
+    private static final int TOA5_HEADER_LINES = 4;
 
     /** Null if the body is blank. */
     static @Nullable CsvHeader find(Schema schema, Dialect dialect, Bytes body) {
@@ -56,7 +63,7 @@ record CsvHeader(int line, int end, char separator, boolean padded, List<String>
         int start = 0;
         for (int line = 1; start < body.length() && above.size() < MOST_LINES_SEARCHED; line++) {
             int textEnd = endOfLine(body, start);
-            String text = new String(body.array(), body.offset() + start, textEnd - start, StandardCharsets.UTF_8);
+            String text = textOf(body, start, textEnd);
             start = startOfNextLine(body, textEnd);
             if (text.isBlank()) {
                 continue;
@@ -74,12 +81,36 @@ record CsvHeader(int line, int end, char separator, boolean padded, List<String>
             if (best != null && best.isBeyondDoubt(schema)) {
                 break;
             }
-            int first = text.startsWith("\"") ? 1 : 0;
-            if (!dialect.isNote(text.toCharArray(), first, text.length() - first)) {
+            if (!dialect.isNote(text.startsWith("\"") ? text.substring(1) : text)) {
                 above.add(text);
             }
         }
-        return best;
+        return best != null && best.line == 2 && beginsAsToa5(body) ? best.withLabelsIn(body) : best;
+    }
+
+    /** Whether more of the header may follow these first lines of its file. */
+    boolean mayGoOnPast(Bytes firstLines) {
+        return line == 2 && lastLine < TOA5_HEADER_LINES && end == firstLines.length() && beginsAsToa5(firstLines);
+    }
+
+    private static boolean beginsAsToa5(Bytes body) {
+        return TOA5.matcher(textOf(body, 0, Math.min(body.length(), "'TOA5',".length()))).lookingAt();
+    }
+
+    /** Someone may have deleted them, so a line that has a number or a time is a record. */
+    private CsvHeader withLabelsIn(Bytes body) {
+        int textEnd = endOfLine(body, end);
+        if (lastLine == TOA5_HEADER_LINES
+                || end == body.length()
+                || split(textOf(body, end, textEnd), separator, padded).stream().anyMatch(CsvTitles::isValue)) {
+            return this;
+        }
+        return new CsvHeader(line, lastLine + 1, startOfNextLine(body, textEnd), separator, padded, names, columns)
+                .withLabelsIn(body);
+    }
+
+    private static String textOf(Bytes body, int start, int end) {
+        return new String(body.array(), body.offset() + start, end - start, StandardCharsets.UTF_8);
     }
 
     private static int endOfLine(Bytes body, int start) {
@@ -105,7 +136,7 @@ record CsvHeader(int line, int end, char separator, boolean padded, List<String>
         List<String> names = split(text, separator, padded);
         int[] columns = new int[names.size()];
         Arrays.setAll(columns, index -> finder.find(names.get(index), index));
-        return new CsvHeader(line, end, separator, padded, names, columns);
+        return new CsvHeader(line, line, end, separator, padded, names, columns);
     }
 
     private static List<String> split(String text, char separator, boolean padded) {

@@ -25,6 +25,9 @@ public record CsvLayout(int headerBytes, char separator, boolean padded, char li
         if (header == null) {
             return passed.size() < CsvHeader.MOST_LINES_SEARCHED ? null : HEADLESS;
         }
+        if (header.mayGoOnPast(text)) {
+            return null;
+        }
         char lineEnd = text.array()[text.offset() + header.end() - 1] == '\r' ? '\r' : '\n';
         int markBytes = firstLines.length() - text.length();
         return new CsvLayout(markBytes + header.end(), header.separator(), header.padded(), lineEnd);

@@ -31,11 +31,14 @@ final class CsvParser extends AbstractBaseCsvCallbackHandler<Boolean> {
 
     private static final int EPOCH_MS_DIGITS = 13;
     private static final int HOUR_DIGITS = 2;
+    private static final int MOST_ADVISED_CHARS = 40;
 
     /** Only a time of day or a count since 1970 has this in it, and no bare date does. */
     private static final Pattern CLOCK = Pattern.compile(":|\\d{9}|\\dT\\d|\\d \\d\\d?\\.\\d\\d");
 
     private static final char TYPESET_MINUS = '\u2212';
+
+    private record Word(int field, String text, String fault) {}
 
     private final Schema schema;
     private final CsvHeader header;
@@ -61,6 +64,18 @@ final class CsvParser extends AbstractBaseCsvCallbackHandler<Boolean> {
     private int heldFields;
     private boolean blank;
     private boolean isNote;
+
+    /** The record's first field that is not empty, after a separator for each before it. It is kept only for a file. */
+    private final StringBuilder lineStart = new StringBuilder();
+
+    /** Which field that is, or -1 until it has come. */
+    private int firstField;
+
+    /** Whether a field of the record has been read as a number, a time or a truth value. */
+    private boolean hasValue;
+
+    /** The record's first word that fits no column. What to advise depends on the rest of its line. */
+    private @Nullable Word misfit;
 
     /** The record's field among the {@link #displacedTimes} that has a value, or -1. */
     private int unusedTimeOfDay;
@@ -139,6 +154,9 @@ final class CsvParser extends AbstractBaseCsvCallbackHandler<Boolean> {
     protected void handleBegin(long startingLineNumber) {
         blank = true;
         isNote = false;
+        lineStart.setLength(0);
+        firstField = -1;
+        hasValue = false;
         heldFields = 0;
         unusedTimeOfDay = -1;
         mayLackTimeOfDay = false;
@@ -146,7 +164,14 @@ final class CsvParser extends AbstractBaseCsvCallbackHandler<Boolean> {
 
     @Override
     protected void handleField(int index, char[] text, int offset, int length, boolean quoted) {
-        isNote |= index == 0 && dialect.isNote(text, offset, length);
+        if (firstField < 0 && dialect.isOfFile()) {
+            if (length > 0) {
+                firstField = index;
+                isNote = dialect.isNote(lineStart.append(text, offset, length));
+            } else {
+                lineStart.append(header.separator());
+            }
+        }
         if (isNote) {
             return;
         }
@@ -207,17 +232,25 @@ final class CsvParser extends AbstractBaseCsvCallbackHandler<Boolean> {
         } catch (MillraceException e) {
             String value = new String(text, start, end - start);
             boolean mayBeMark = value.chars().noneMatch(Character::isDigit) || value.startsWith("#");
-            String advice = mayBeMark
-                    ? dialect.advise(
-                            "If it stands for no value, give --null " + TextBody.quote(value) + remedyForNotes(column))
-                    : "";
-            throw TextBody.fault(line(), nameOf(index), e.getMessage() + advice);
+            if (misfit == null && !(mayBeMark && dialect.isOfFile())) {
+                throw TextBody.fault(line(), nameOf(index), e.getMessage());
+            } else if (misfit == null) {
+                misfit = new Word(index, value, String.valueOf(e.getMessage()));
+            }
         }
     }
 
-    /** As a null mark, the word would make a record of a row of totals. */
-    private String remedyForNotes(int column) {
-        return types[column] == ColumnType.TIMESTAMP ? skipAdvice() : "";
+    /** As a null mark, the word would make a record of a line of units or totals. */
+    private String adviceFor(Word word) {
+        String asMark = dialect.advise("If it stands for no value, give --null " + TextBody.quote(word.text));
+        if (hasValue || word.field != firstField) {
+            return asMark + (types[columns[word.field]] == ColumnType.TIMESTAMP ? skipAdvice() : "");
+        }
+        String asLabels = dialect.advise("If the line has units or a note, give --skip-lines '"
+                + lineStart.substring(0, Math.min(lineStart.length(), firstField + MOST_ADVISED_CHARS)) + "'");
+        boolean hasTimes = Arrays.stream(columns)
+                .anyMatch(column -> column != ColumnFinder.NONE && types[column] == ColumnType.TIMESTAMP);
+        return hasTimes ? asLabels : asLabels + asMark;
     }
 
     private String skipAdvice() {
@@ -275,6 +308,7 @@ final class CsvParser extends AbstractBaseCsvCallbackHandler<Boolean> {
         } else {
             rows.putLong(column, decimalCommas.parseWhole(text, offset, length));
         }
+        hasValue = true;
     }
 
     private void putTime(int column, char[] text, int offset, int length) {
@@ -333,6 +367,10 @@ final class CsvParser extends AbstractBaseCsvCallbackHandler<Boolean> {
         if (heldFields < repeatedNames.length) {
             putHeldFields();
         }
+        if (misfit != null) {
+            throw TextBody.fault(line(), nameOf(misfit.field), misfit.fault + adviceFor(misfit));
+        }
+        blank |= isNote;
         if (blank) {
             rows.discardRow();
         } else if (getFieldCount() < columns.length && lacksNamedFields()) {
@@ -351,7 +389,7 @@ final class CsvParser extends AbstractBaseCsvCallbackHandler<Boolean> {
     }
 
     private long line() {
-        return header.line() + getStartingLineNumber();
+        return header.lastLine() + getStartingLineNumber();
     }
 
     static boolean isNullWord(char[] text, int offset, int length) {

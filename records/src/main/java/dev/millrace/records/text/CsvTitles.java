@@ -96,7 +96,7 @@ final class CsvTitles {
         return types.get(place) != ColumnType.VARCHAR && types.get(place) != ColumnType.BOOLEAN;
     }
 
-    private static boolean isValue(String field) {
+    static boolean isValue(String field) {
         return NUMBER.matcher(field).matches() || TIME.matcher(field).lookingAt();
     }
 

@@ -97,8 +97,8 @@ public record Dialect(
         return new Dialect(nullMarks, notes, decimalMark, sources, fileTimes, isOfFile, unmet, readsOnlyTimes, marks);
     }
 
-    boolean isNote(char[] firstField, int offset, int length) {
-        return !notes.isEmpty() && notes.stream().anyMatch(new String(firstField, offset, length)::startsWith);
+    boolean isNote(CharSequence lineStart) {
+        return !notes.isEmpty() && notes.stream().anyMatch(lineStart.toString()::startsWith);
     }
 
     boolean passesOver(ColumnType type) {
