@@ -34,7 +34,11 @@ A correction of a point that a release before 0.4.0 took counts beside it. Only 
 So the correction looks like any new point of that time. To reject them all would reject every collector's backlog at the upgrade, and all history that is ever loaded.
 
 From level 8, those are rejected that are stamped while an earlier release had the stream, as its live points were. That begins an hour after the upgrade, when collectors have sent their backlogs (`SeriesRuleTest.aStampFromWhileAnEarlierReleaseFedTheStreamCannotBeChecked`).
-What stays open is a correction in that hour, or of history or a forecast. Such a point can have any stamp, so the only safe rule would close the stream to line protocol for good.
+From level 9, so are all earlier stamps, which covers corrections of history (`aCorrectionOfHistoryThatAnEarlierReleaseTookIsRefused`). The rejection is told, and history still loads as NDJSON or CSV.
+
+What is left is a stated limit: a correction of a forecast, or one in that first hour. The old release kept only a hash of each whole line, for an hour. So whether the stream took `m a=1 T` or nothing, the voters' state is then the same,
+and `m a=2 T` must get the same answer as a correction and as a new point. With T after the upgrade, to reject it is to reject every live reading. Nothing records which streams ever had points, so that would close every stream from before 0.4.0
+to line protocol, and each of its collectors would lose all its data. With T in the backlog of the upgrade, it would lose that backlog for certain. Both were judged far worse than the rare double count.
 
 ## Cost
 

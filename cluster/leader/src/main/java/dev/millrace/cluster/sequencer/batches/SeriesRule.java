@@ -45,7 +45,7 @@ public final class SeriesRule {
      * The stream that a request is for.
      *
      * @param checksUnstamped whether an earlier release may have a repeated line with no stamp refused
-     * @param uncheckedFromNanos with {@code uncheckedToNanos}, the time in which it took points without this rule
+     * @param uncheckedFromNanos with {@code uncheckedToNanos}, the stamps of the points that it may have taken without this rule
      */
     record Target(
             int streamId, boolean isTable, boolean checksUnstamped, long uncheckedFromNanos, long uncheckedToNanos) {
@@ -68,9 +68,16 @@ public final class SeriesRule {
                             stream.id(),
                             isTable,
                             checksUnstamped,
-                            TimeUnit.MILLISECONDS.toNanos(stream.createdAt()),
+                            earliestUnchecked(stream, ruleBeganAt, view),
                             TimeUnit.MILLISECONDS.toNanos(ruleBeganAt))
                     : new Target(stream.id(), isTable, checksUnstamped);
+        }
+
+        /** It may have been loaded with history too. Before the ninth edition, only its live points were allowed for. */
+        private static long earliestUnchecked(StreamInfo stream, long ruleBeganAt, ClusterView view) {
+            return stream.createdAt() < ruleBeganAt && view.follows(Edition.NINTH)
+                    ? Long.MIN_VALUE
+                    : TimeUnit.MILLISECONDS.toNanos(stream.createdAt());
         }
 
         private static boolean countsEveryUnstampedLine(ClusterView view) {

@@ -22,7 +22,6 @@ import dev.millrace.records.text.LineProtocol;
 import dev.millrace.records.text.Precision;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.records.wire.Codec;
-import dev.millrace.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -231,10 +230,19 @@ class SeriesRuleTest {
 
     /** That release kept only a hash of the whole line. */
     @Test
-    @KnownBug(value = "E8", shows = "the correction")
-    void aCorrectionOfAPointThatAnEarlierReleaseTookIsRefused() {
+    void aCorrectionOfHistoryThatAnEarlierReleaseTookIsRefused() {
+        ClusterView view = new ClusterView();
+        for (Edition edition : List.of(Edition.SEVENTH, Edition.EIGHTH, Edition.NINTH)) {
+            view.apply(new Change.EditionBegun(edition, 20_000));
+        }
+        Schema schema = new Schema(COLUMNS, false);
+        target = SeriesRule.Target.of(new StreamInfo(3, M, schema, 15_000, 0), view, now.time());
         conditions.sift(read("m a=1 10", 0, false).lines(), target, now);
-        assertThat(send("m a=2 10")).as("the correction").isEqualTo(refused(0, 0, 1, Cause.TAKEN));
+
+        assertThat(send("m a=2 10")).as("the correction").isEqualTo(refused(0, 0, 1, Cause.FORGOTTEN));
+        assertThat(send("m a=2 20")).as("a live point").isEqualTo(taken(1));
+        target = SeriesRule.Target.of(new StreamInfo(4, M, schema, 20_000, 0), view, now.time());
+        assertThat(send("m a=2 10")).as("history in a later stream").isEqualTo(taken(1));
     }
 
     @Test
