@@ -395,7 +395,6 @@ class AccessTest {
                         entry -> entry.token().equals("root") && !entry.action().endsWith("_unconfirmed"));
     }
 
-    @KnownBug(value = "C52", shows = "records taken from a revoked token")
     @Test
     void aNodeThatLagsTakesNoRecordsFromARevokedToken() {
         scene.await(ingest(user("ana", Role.INGEST), 1, null));

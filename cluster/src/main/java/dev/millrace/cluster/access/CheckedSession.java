@@ -267,7 +267,8 @@ final class CheckedSession implements Session {
 
     @Override
     public CompletableFuture<Void> revokeToken(String name) {
-        return administer(admin -> admin.submit(new Submission.RevokeToken(caller, name)));
+        return administer(admin -> admin.submit(new Submission.RevokeToken(caller, name)))
+.thenCompose(logged -> pass.awaitRefusalOf(name));
     }
 
     @Override

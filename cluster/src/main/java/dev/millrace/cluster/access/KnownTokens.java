@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class KnownTokens implements Ticks.Listener {
     /** A node whose newest tick is this old may have missed a revocation. */
-    private static final long CURRENT_FOR_MS = 2000;
+    static final long CURRENT_FOR_MS = 2000;
 
     private static final int FORMAT = 1;
 

@@ -22,6 +22,11 @@ interface Pass {
         public CompletableFuture<Void> askOtherNodes() {
             return CompletableFuture.completedFuture(null);
         }
+
+        @Override
+        public CompletableFuture<Void> awaitRefusalOf(String revokedToken) {
+            return CompletableFuture.completedFuture(null);
+        }
     };
 
     Caller caller();
@@ -34,4 +39,7 @@ interface Pass {
 
     /** Completes once {@link #checkNotRevoked} goes by what every node within reach knows. */
     CompletableFuture<Void> askOtherNodes();
+
+    /** Completes once no node would take a request with the token of this name, which this node knows to be revoked. */
+    CompletableFuture<Void> awaitRefusalOf(String revokedToken);
 }

@@ -56,7 +56,7 @@ public final class TokenGate implements Gate {
         this.first = first;
         loop = environment.loop();
         known = new KnownTokens(environment, ticks);
-        revocations = new Revocations(messenger, known, peers);
+        revocations = new Revocations(loop, messenger, known, peers);
         ticks.addListener(new Ticks.Listener() {
             @Override
             public void onTick(Tick tick) {
@@ -227,6 +227,15 @@ public final class TokenGate implements Gate {
         @Override
         public CompletableFuture<Void> askOtherNodes() {
             return loop.call(reply -> revocations.inquire(token.hash(), () -> reply.complete(null)));
+        }
+
+        @Override
+        public CompletableFuture<Void> awaitRefusalOf(String revokedToken) {
+            return loop.call(reply -> ticks.view().tokens().all().stream()
+                    .filter(each -> each.name().equals(revokedToken))
+                    .findAny()
+                    .ifPresentOrElse(
+                            revoked -> revocations.awaitEveryNode(revoked.hash(), reply), () -> reply.complete(null)));
         }
 
         @Override
