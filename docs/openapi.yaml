@@ -70,6 +70,7 @@ paths:
         - $ref: "#/components/parameters/ProducerAfter"
         - $ref: "#/components/parameters/Prefer"
         - $ref: "#/components/parameters/Witness"
+        - {name: Request-Age, in: header, description: For how many milliseconds the rows have waited at their writer, schema: {type: integer, minimum: 0}}
         - name: Sent-Through
           in: header
           description: >-

@@ -98,3 +98,16 @@ Take two runs with the same stall, on a stream with no watermark. In the first, 
 The cluster gets the same bytes at the same moments in both, so it gives the same answer. The first run needs a mark at T, and the second must have none. T can be any time, so the only rule that is safe for the first marks every later window for good.
 
 Only the producer knows which run it is in. It can say so by stamping its rows, and windows on that time are then right or told. The windows on `accepted_at` are exact in both runs, since they count what was accepted, and the short ones of the stall itself are marked.
+
+## Release 0.6.0: the writer says which run it is in
+
+A request may carry `Request-Age`, which is how long its rows have waited at their writer. If that reaches back into a stall of its stream, or into the marks that followed one, the node lengthens the marks. So they last until that writer has caught up.
+The Java client counts from when it was given the request. The proof above stands for writers that send no age, and for rows that wait before they reach the client, as in a broker. That is a stated limit.
+
+| Rejected | Why |
+|---|---|
+| Marking for any age | A bulk load over a slow link is always behind, and would mark a healthy cluster |
+| An age only for requests that were given during the stall | Later ones queue behind those, and land in the same burst |
+| An age on every request that has one | Such a head is decoded in full, which would slow a node just when it is overloaded. Once a second keeps a mark of 3 s going |
+
+A writer that stays half a second behind after a stall keeps its stream marked for as long. The tests are `BacklogsTest.alsoIfTheBacklogLandsOnlyAfterAWhileAndTellsItsAge` and `anAgeThatNoStallExplainsMarksNothing`.

@@ -53,12 +53,16 @@ class RolledBackTest {
         Path unmounted = Files.createDirectories(dir.resolve("unmounted/far")).resolve("volume");
         LocalCluster cluster = new LocalCluster(volume.resolve("c"), 1, FreePorts.inARow(2), null, List.of());
         cluster.start();
-        try (MillraceClient client = MillraceClient.connect(List.of(cluster.nodes().get(0).url()));
+        try (MillraceClient client =
+                        MillraceClient.connect(List.of(cluster.nodes().get(0).url()));
                 Producer writer = client.producer("r")) {
-            client.sql("CREATE STREAM r (v INT); CREATE QUERY q AS SELECT v FROM r; CREATE ALARM high ON r RAISE WHEN v > 5");
+            client.sql(
+                    "CREATE STREAM r (v INT); CREATE QUERY q AS SELECT v FROM r; CREATE ALARM high ON r RAISE WHEN v > 5");
             cluster.stop();
             Files.move(volume, unmounted);
-            assertThat(new ProcessBuilder("cp", "-a", unmounted.toString(), volume.toString()).start().waitFor())
+            assertThat(new ProcessBuilder("cp", "-a", unmounted.toString(), volume.toString())
+                            .start()
+                            .waitFor())
                     .isZero();
             cluster.start();
             long lostAt = writer.append(7).get().acceptedAt();

@@ -1,12 +1,10 @@
 package dev.millrace.cluster;
 
-import dev.millrace.cluster.access.Witnesses;
-import dev.millrace.engine.time.Gap;
-import java.util.Optional;
 import dev.millrace.cluster.access.Administration;
 import dev.millrace.cluster.access.Backend;
 import dev.millrace.cluster.access.Gate;
 import dev.millrace.cluster.access.TokenGate;
+import dev.millrace.cluster.access.Witnesses;
 import dev.millrace.cluster.admission.Callers;
 import dev.millrace.cluster.admission.Client;
 import dev.millrace.cluster.consensus.LeadershipTransfer;
@@ -37,6 +35,7 @@ import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Token;
 import dev.millrace.engine.Lookup;
+import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Holds;
 import dev.millrace.records.Ack;
 import dev.millrace.records.Name;
@@ -47,6 +46,7 @@ import dev.millrace.records.wire.Bytes;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -165,6 +165,17 @@ public final class Node implements Backend {
         return environment.loop().callSoon(reply -> {
             parts.timedProducers.note(stream, number);
             parts.entrance.ingest(new Ingest(stream, format, body, number, client), reply);
+        });
+    }
+
+    @Override
+    public void noteAge(String name, long ageMs) {
+        environment.loop().executeSoon(() -> {
+            ClusterView view = parts.ticks.view();
+            StreamInfo stream = view.catalog().findStream(name);
+            if (stream != null && view.spells(stream.id()).delayedBefore() > Math.max(0, view.time() - ageMs)) {
+                parts.log.holdUps().noteHeldUp(name, Math.min(ageMs, view.time() - stream.createdAt()));
+            }
         });
     }
 

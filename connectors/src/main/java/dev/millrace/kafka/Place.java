@@ -24,11 +24,17 @@ record Place(long after, OptionalLong noticesAfter, OptionalLong life, OptionalL
         if (parts.length != 3 && parts.length != 4) {
             throw new IllegalArgumentException(text);
         }
-        return new Place(Long.parseLong(parts[0]), numberIn(parts[1]), numberIn(parts[2]), numberIn(parts.length > 3 ? parts[3] : UNKNOWN), Told.NOTHING);
+        return new Place(
+                Long.parseLong(parts[0]),
+                numberIn(parts[1]),
+                numberIn(parts[2]),
+                numberIn(parts.length > 3 ? parts[3] : UNKNOWN),
+                Told.NOTHING);
     }
 
     String text() {
-        return after + " " + textOf(noticesAfter) + " " + textOf(life) + (witness.isPresent() ? " " + witness.getAsLong() : "");
+        return after + " " + textOf(noticesAfter) + " " + textOf(life)
+                + (witness.isPresent() ? " " + witness.getAsLong() : "");
     }
 
     Cursor cursorOf(String query) {

@@ -8,5 +8,8 @@ public final class Hindsight {
     /** In the reply to such a proof: the time after which acknowledged records are gone. */
     public static final String LOST_SINCE = "Lost-Since";
 
+    /** For how many milliseconds these rows have waited to be sent or taken. Only their writer can tell a stall's backlog from a burst. */
+    public static final String AGE = "Request-Age";
+
     private Hindsight() {}
 }

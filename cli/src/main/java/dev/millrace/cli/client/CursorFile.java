@@ -102,7 +102,12 @@ final class CursorFile {
     synchronized Optional<Cursor> cursorOf(String query) {
         return Optional.ofNullable(positions.get(query))
                 .map(after -> new Cursor(
-                        query, OptionalLong.of(after), false, timeOf(query, noticesAfter), timeOf(query, lives), timeOf(query, witnesses)));
+                        query,
+                        OptionalLong.of(after),
+                        false,
+                        timeOf(query, noticesAfter),
+                        timeOf(query, lives),
+                        timeOf(query, witnesses)));
     }
 
     private static OptionalLong timeOf(String query, Map<String, Long> times) {

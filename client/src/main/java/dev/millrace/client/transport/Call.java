@@ -35,6 +35,7 @@ final class Call {
     private final CallPolicy policy;
     private final CompletableFuture<Bytes> reply;
     private final long startedAtMs = Dispatcher.nowMs();
+    private final long givenAtMs;
     private final long allowanceMs;
     private final List<Attempt> open = new ArrayList<>(2);
     private final Set<Node> tried = new HashSet<>(4);
@@ -54,7 +55,9 @@ final class Call {
 
     private String lastProblem = "no node replied";
 
-    Call(Route route, Request request, CallPolicy policy, CompletableFuture<Bytes> reply) {
+    /** @param givenAtMs when the program handed the request over */
+    Call(Route route, Request request, CallPolicy policy, CompletableFuture<Bytes> reply, long givenAtMs) {
+        this.givenAtMs = givenAtMs;
         this.route = route;
         this.request = request;
         this.policy = policy;
@@ -291,10 +294,13 @@ final class Call {
     }
 
     private Request.Habits habits() {
+        long nowMs = Dispatcher.nowMs();
+        boolean writes = request.number() != null;
         return new Request.Habits(
                 policy.spreads() && route.canFollow(),
                 policy.retriesRefusals(),
-                request.number() == null ? Witness.NONE : dispatcher.witness().toSend(Dispatcher.nowMs()));
+                writes ? dispatcher.witness().toSend(nowMs) : Witness.NONE,
+                writes ? route.ageToTell(givenAtMs, nowMs) : 0);
     }
 
     private long remainingMs() {

@@ -113,7 +113,7 @@ public final class NumberedSender {
                     .get()
                     .ifPresentOrElse(
                             next.reply()::completeExceptionally,
-                            () -> new Call(route, next.request(), policy, next.reply()).start(chain));
+                            () -> new Call(route, next.request(), policy, next.reply(), next.givenAtMs()).start(chain));
         }
     }
 }

@@ -1,8 +1,8 @@
 package dev.millrace.client.transport;
 
-import dev.millrace.records.Hindsight;
 import dev.millrace.records.Condition;
 import dev.millrace.records.Consent;
+import dev.millrace.records.Hindsight;
 import dev.millrace.records.Pipelining;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.SentThrough;
@@ -39,9 +39,10 @@ public record Request(
      * @param follows it will go to the node that the reply names
      * @param waits it would send the request again after a 429
      * @param witness see {@link Witness}
+     * @param ageMs how long the request has waited, or 0 if that is not told
      */
-    record Habits(boolean follows, boolean waits, long witness) {
-        static final Habits NONE = new Habits(false, false, Witness.NONE);
+    record Habits(boolean follows, boolean waits, long witness, long ageMs) {
+        static final Habits NONE = new Habits(false, false, Witness.NONE, 0);
     }
 
     public static final String SUBSCRIBE_PATH = "/v1/subscribe";
@@ -131,6 +132,9 @@ public record Request(
         }
         if (habits.witness() != Witness.NONE) {
             headers.add(Hindsight.WITNESS, Long.toString(habits.witness()));
+        }
+        if (habits.ageMs() > 0) {
+            headers.add(Hindsight.AGE, Long.toString(habits.ageMs()));
         }
         return http;
     }

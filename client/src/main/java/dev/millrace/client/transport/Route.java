@@ -8,6 +8,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One producer's or subscription's choice of node: its home while that is well, and otherwise a steady stand-in. */
 public final class Route {
+    private static final long LEAST_TOLD_AGE_MS = 500;
+
+    /** A mark lasts for longer than this, and a node reads a head that has an age more slowly. */
+    private static final long AGE_TOLD_EVERY_MS = 1000;
+
     private final Dispatcher dispatcher;
     private final List<Node> nodes;
     private final int standIn;
@@ -17,6 +22,7 @@ public final class Route {
     private @Nullable Node refuge;
 
     private boolean knowsNamedNodes = true;
+    private long ageToldAtMs = Long.MIN_VALUE / 2;
 
     Route(Dispatcher dispatcher, List<Node> nodes, int turn, int standInTurn) {
         this.dispatcher = dispatcher;
@@ -28,6 +34,15 @@ public final class Route {
     /** The thread on which this route is used. */
     public Dispatcher dispatcher() {
         return dispatcher;
+    }
+
+    /** For a request that leaves now. It is 0 if there is nothing to tell. */
+    long ageToTell(long givenAtMs, long nowMs) {
+        if (nowMs - givenAtMs < LEAST_TOLD_AGE_MS || nowMs - ageToldAtMs < AGE_TOLD_EVERY_MS) {
+            return 0;
+        }
+        ageToldAtMs = nowMs;
+        return nowMs - givenAtMs;
     }
 
     Turns turns() {

@@ -65,7 +65,7 @@ public final class Transport implements AutoCloseable {
     /** Sends a request that changes nothing. */
     public static CompletableFuture<Bytes> read(Route route, Request request, CallPolicy policy) {
         CompletableFuture<Bytes> reply = route.dispatcher().newFuture();
-        route.dispatcher().execute(() -> new Call(route, request, policy, reply).start(null));
+        route.dispatcher().execute(() -> new Call(route, request, policy, reply, Dispatcher.nowMs()).start(null));
         return reply;
     }
 

@@ -1,9 +1,9 @@
 package dev.millrace.client.transport;
 
-import java.util.Arrays;
 import dev.millrace.records.wire.Bytes;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
+import java.util.Arrays;
 
 /**
  * The newest {@code accepted_at} that one thread's writers have been given. A cluster whose disks were rolled back can tell by it. No rollback

@@ -28,6 +28,14 @@ final class RouteTest {
     }
 
     @Test
+    void aBacklogsAgeIsToldOnceASecond() {
+        assertThat(route.ageToTell(1_000, 1_499)).isZero();
+        assertThat(route.ageToTell(1_000, 9_000)).isEqualTo(8_000);
+        assertThat(route.ageToTell(2_000, 9_900)).isZero();
+        assertThat(route.ageToTell(3_000, 10_000)).isEqualTo(7_000);
+    }
+
+    @Test
     void itIsSparedUntilItSaysThatItIsReady() {
         home.onServed();
         assertThat(route.isSpared(home)).isTrue();

@@ -1,7 +1,5 @@
 package dev.millrace.cluster.access;
 
-import dev.millrace.engine.time.Gap;
-import java.util.Optional;
 import dev.millrace.cluster.admission.Client;
 import dev.millrace.cluster.definitions.KeptResults;
 import dev.millrace.cluster.definitions.LiveNames;
@@ -23,6 +21,7 @@ import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.cluster.view.Token;
 import dev.millrace.engine.Lookup;
+import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Holds;
 import dev.millrace.records.Ack;
 import dev.millrace.records.ErrorCode;
@@ -35,6 +34,7 @@ import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -118,6 +118,16 @@ final class CheckedSession implements Session {
             var unused = reply.whenComplete((ack, refusal) -> noteRefusal(stream, number, refusal));
         }
         return reply;
+    }
+
+    @Override
+    public void noteAge(String stream, long ageMs) {
+        var unused = checked(
+                () -> {
+                    node.noteAge(stream, ageMs);
+                    return CompletableFuture.completedFuture(null);
+                },
+                Role.INGEST);
     }
 
     @Override
@@ -268,7 +278,7 @@ final class CheckedSession implements Session {
     @Override
     public CompletableFuture<Void> revokeToken(String name) {
         return administer(admin -> admin.submit(new Submission.RevokeToken(caller, name)))
-.thenCompose(logged -> pass.awaitRefusalOf(name));
+                .thenCompose(logged -> pass.awaitRefusalOf(name));
     }
 
     @Override

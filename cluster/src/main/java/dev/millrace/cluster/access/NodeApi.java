@@ -1,7 +1,5 @@
 package dev.millrace.cluster.access;
 
-import dev.millrace.engine.time.Gap;
-import java.util.Optional;
 import dev.millrace.cluster.definitions.KeptResults;
 import dev.millrace.cluster.definitions.LiveNames;
 import dev.millrace.cluster.delivery.Cursor;
@@ -16,6 +14,7 @@ import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.engine.Lookup;
+import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Holds;
 import dev.millrace.records.Ack;
 import dev.millrace.records.MillraceException;
@@ -25,6 +24,7 @@ import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +45,9 @@ public interface NodeApi {
     CompletableFuture<OnTime> onTime(StreamInfo stream);
 
     CompletableFuture<Ack> ingest(String stream, RecordFormat format, Bytes body, @Nullable ProducerNumber number);
+
+    /** Rows are about to come that have waited so long at their writer. If the stream had a stall meanwhile, they are its backlog. */
+    void noteAge(String stream, long ageMs);
 
     /** Takes the last {@code accepted_at} that a writer was given. If this log never had that tick, it tells of the loss and gives its stretch. */
     CompletableFuture<Optional<Gap>> hearWitness(long acceptedAt);

@@ -1,12 +1,12 @@
 package dev.millrace.cluster.access;
 
 import dev.millrace.cluster.runtime.Loop;
-import java.util.concurrent.CompletableFuture;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import dev.millrace.cluster.runtime.Messenger;
 import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** Asks the other nodes whether they know a token to be revoked. It needs no leader. Every method is called on the loop. */

@@ -24,7 +24,9 @@ public final class Witnesses {
 
     private static void judge(TickLink ticks, long witness, CompletableFuture<Optional<Gap>> reply) {
         Gap lost = ticks.view().losses().breakAround(witness);
-        if (lost == null || ticks.view().losses().isWitnessed(lost) || !ticks.view().hearsWitnesses()) {
+        if (lost == null
+                || ticks.view().losses().isWitnessed(lost)
+                || !ticks.view().hearsWitnesses()) {
             reply.complete(Optional.ofNullable(lost));
             return;
         }

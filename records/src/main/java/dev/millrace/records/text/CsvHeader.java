@@ -1,6 +1,5 @@
 package dev.millrace.records.text;
 
-import java.util.regex.Pattern;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
@@ -12,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -94,7 +94,8 @@ record CsvHeader(int line, int lastLine, int end, char separator, boolean padded
     }
 
     private static boolean beginsAsToa5(Bytes body) {
-        return TOA5.matcher(textOf(body, 0, Math.min(body.length(), "'TOA5',".length()))).lookingAt();
+        return TOA5.matcher(textOf(body, 0, Math.min(body.length(), "'TOA5',".length())))
+                .lookingAt();
     }
 
     /** Someone may have deleted them, so a line that has a number or a time is a record. */

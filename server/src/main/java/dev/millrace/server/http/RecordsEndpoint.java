@@ -1,19 +1,19 @@
 package dev.millrace.server.http;
 
-import java.util.concurrent.CompletableFuture;
-import dev.millrace.records.MillraceException;
-import dev.millrace.records.ErrorCode;
-import dev.millrace.records.Hindsight;
-import dev.millrace.records.wire.Bytes;
-import java.util.function.Function;
-import java.util.Objects;
 import dev.millrace.cluster.access.Session;
 import dev.millrace.records.Ack;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.Hindsight;
 import dev.millrace.records.Limits;
+import dev.millrace.records.MillraceException;
 import dev.millrace.records.ProducerNumber;
+import dev.millrace.records.wire.Bytes;
 import io.netty.util.AsciiString;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Takes one connection's records for a stream, or its rows for a table. */
@@ -21,6 +21,7 @@ record RecordsEndpoint(Session node, String stream, boolean followsAdvice, Execu
     private static final AsciiString BACKLOG_MS = AsciiString.cached(AckReply.BACKLOG_MS);
     private static final AsciiString NEXT_NODE = AsciiString.cached(AckReply.NEXT_NODE);
     private static final AsciiString WITNESS = AsciiString.cached(Hindsight.WITNESS);
+    private static final AsciiString AGE = AsciiString.cached(Hindsight.AGE);
     private static final AsciiString LOST_SINCE = AsciiString.cached(Hindsight.LOST_SINCE);
     private static final AsciiString FOLLOWS_NEXT_NODE = AsciiString.cached("Follows-Next-Node");
 
@@ -28,18 +29,27 @@ record RecordsEndpoint(Session node, String stream, boolean followsAdvice, Execu
         IngestHead head = IngestHead.of(request.headers(), request.url());
         boolean follows = request.headers().containsValue(FOLLOWS_NEXT_NODE, "true", true);
         RecordsEndpoint endpoint = new RecordsEndpoint(request.node(), request.name(), follows, request.thread());
+        boolean hasAge = request.headers().contains(AGE);
+        if (hasAge) {
+            request.node()
+                    .noteAge(
+                            request.name(),
+                            Requests.count(Hindsight.AGE, request.headers().get(AGE)));
+        }
         if (request.headers().contains(WITNESS)) {
-            return endpoint.callFor(head, Requests.count(Hindsight.WITNESS, request.headers().get(WITNESS)));
+            return endpoint.callFor(
+                    head, Requests.count(Hindsight.WITNESS, request.headers().get(WITNESS)));
         }
         Call call = endpoint.callFor(head);
-        return IngestHead.statesOnlyNumbers(request.headers(), request.url())
+        return !hasAge && IngestHead.statesOnlyNumbers(request.headers(), request.url())
                 ? call.repeatedBy(number -> endpoint.callFor(new IngestHead(number, head.formatOfRows())))
                 : call;
     }
 
     private Call callFor(IngestHead head) {
-        return callOf(head, body -> ingest(head, body)
-                .handleAsync((ack, failure) -> replyTo(head.number(), ack, failure), thread));
+        return callOf(
+                head,
+                body -> ingest(head, body).handleAsync((ack, failure) -> replyTo(head.number(), ack, failure), thread));
     }
 
     /** The writer gives up its witness once it has an ack, so that waits until the witness has been heard. */
@@ -53,15 +63,15 @@ record RecordsEndpoint(Session node, String stream, boolean followsAdvice, Execu
                     }))
                     .handleAsync(
                             (lost, failure) -> failure == null && lost.isPresent()
-                                    ? Reply.ok(acked.join()).with(LOST_SINCE, lost.get().from())
+                                    ? Reply.ok(acked.join())
+                                            .with(LOST_SINCE, lost.get().from())
                                     : replyTo(head.number(), failure == null ? acked.join() : null, failure),
                             thread);
         });
     }
 
     private Call callOf(IngestHead head, Function<Bytes, CompletableFuture<? extends Reply>> run) {
-        return new Call(
-                Limits.INGEST_BODY_BYTES, run, refusal -> node.noteRefusal(stream, head.number(), refusal));
+        return new Call(Limits.INGEST_BODY_BYTES, run, refusal -> node.noteRefusal(stream, head.number(), refusal));
     }
 
     private CompletableFuture<Ack> ingest(IngestHead head, Bytes body) {
@@ -75,7 +85,8 @@ record RecordsEndpoint(Session node, String stream, boolean followsAdvice, Execu
         }
         Reply.Whole reply = ack != null
                 ? Reply.ok(ack)
-                : Reply.error(Reply.refusalIn(Objects.requireNonNull(failure)).orElseThrow(() -> new CompletionException(failure)));
+                : Reply.error(Reply.refusalIn(Objects.requireNonNull(failure))
+                        .orElseThrow(() -> new CompletionException(failure)));
         return (next == null ? reply : reply.with(NEXT_NODE, next)).with(BACKLOG_MS, node.backlogMs());
     }
 }

@@ -69,7 +69,8 @@ final class SubscribeBody {
             expect(
                     List.of("name", "after", "notices_after", "life", "witness", "raised", "ended")
                             .contains(field),
-                    "\"witness\", \"notices_after\", \"life\", \"raised\", \"name\" or \"after\", not \"" + field + "\"");
+                    "\"witness\", \"notices_after\", \"life\", \"raised\", \"name\" or \"after\", not \"" + field
+                            + "\"");
             JsonToken value = in.nextToken();
             if (field.equals("name")) {
                 expect(value == JsonToken.VALUE_STRING, "text for \"name\"");

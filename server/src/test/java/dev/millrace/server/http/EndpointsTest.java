@@ -45,6 +45,19 @@ class EndpointsTest extends HttpFixture {
     }
 
     @Test
+    void eachRequestsAgeReachesTheNodeThoughItsHeadRepeats() throws Exception {
+        for (int sequence = 0; sequence < 3; sequence++) {
+            client.request(INGEST, "k\n1\n", CSV, "Producer-Id: p", "Producer-Seq: " + sequence, "Request-Age: 900");
+            node.ingests.take().ack().complete(ACK);
+            assertThat(client.read().status()).isEqualTo(200);
+        }
+        assertThat(node.ages).containsExactly(900L, 900L, 900L);
+        for (String name : List.of("Request-Age", "Witness")) {
+            assertError(client.request(INGEST, "", CSV, name + ": -1"), 400, name);
+        }
+    }
+
+    @Test
     void aRequestMayNameTheNumberThatItFollows() throws Exception {
         client.request(INGEST, "k\n1\n", CSV, "Producer-Id: p", "Producer-Seq: 7", "Producer-After: 5");
         assertIngests(RecordFormat.CSV, 7, new Condition.After(5, null, null));

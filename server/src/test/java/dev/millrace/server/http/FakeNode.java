@@ -1,7 +1,5 @@
 package dev.millrace.server.http;
 
-import dev.millrace.engine.time.Gap;
-import java.util.Optional;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -27,6 +25,7 @@ import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Token;
 import dev.millrace.engine.Lookup;
+import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Holds;
 import dev.millrace.records.Ack;
 import dev.millrace.records.Column;
@@ -42,6 +41,7 @@ import dev.millrace.records.text.RejectedRows;
 import dev.millrace.records.wire.Bytes;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -56,6 +56,7 @@ import org.jspecify.annotations.Nullable;
 final class FakeNode implements Session, Gate {
     volatile Client client = Client.UNKNOWN;
 
+    final List<Long> ages = new CopyOnWriteArrayList<>();
     final List<String> refusedStreams = new CopyOnWriteArrayList<>();
     static final Schema SCHEMA = new Schema(
             List.of(
@@ -352,6 +353,11 @@ final class FakeNode implements Session, Gate {
     @Override
     public CompletableFuture<List<AuditEntry>> audit(long from) {
         throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void noteAge(String stream, long ageMs) {
+        ages.add(ageMs);
     }
 
     @Override

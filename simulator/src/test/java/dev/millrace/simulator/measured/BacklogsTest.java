@@ -15,7 +15,6 @@ import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.check.Repeatable;
 import dev.millrace.simulator.fleet.Host;
-import dev.millrace.testkit.KnownBug;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.List;
@@ -459,11 +458,27 @@ final class BacklogsTest {
         });
     }
 
-    @KnownBug(value = "W21", shows = "gap=false")
     @Test
-    void alsoIfTheBacklogLandsOnlyAfterAWhile() {
+    void alsoIfTheBacklogLandsOnlyAfterAWhileAndTellsItsAge() {
         beginWith("");
-        assertArrivalsAreMarked(this::landLate);
+        assertArrivalsAreMarked(slow -> {
+            slow.tellsAge = true;
+            landLate(slow);
+        });
+    }
+
+    @Test
+    void anAgeThatNoStallExplainsMarksNothing() {
+        beginWith("");
+        desk.sql(count("arrived", "TUMBLE(s, accepted_at, INTERVAL '2 s')"));
+        Gateway old = new Gateway("old", 1, 200, 3_000);
+        old.tellsAge = true;
+        old.send(0);
+        desk.world.runFor(20_000);
+
+        assertThat(Desk.only(ResultLine.Window.class, desk.follow(new Cursor("arrived", 0L))))
+                .isNotEmpty()
+                .noneMatch(ResultLine.Window::gap);
     }
 
     @Test
@@ -691,6 +706,7 @@ final class BacklogsTest {
         long roundTripMs;
         private final long ageMs;
         boolean addsFreshRows;
+        boolean tellsAge;
 
         Gateway(@Nullable String id, int node, long roundTripMs, long ageMs) {
             this.id = id;
@@ -713,8 +729,13 @@ final class BacklogsTest {
                     () -> desk.fleet.call(
                             "ingest",
                             entry,
-                            node -> ((Backend) node)
-                                    .ingest("s", RecordFormat.NDJSON, rows, numbered, new Client(address, false)),
+                            node -> {
+                                if (tellsAge) {
+                                    node.noteAge("s", desk.now() - (start + number * PERIOD_MS));
+                                }
+                                return ((Backend) node)
+                                        .ingest("s", RecordFormat.NDJSON, rows, numbered, new Client(address, false));
+                            },
                             ack -> send(number + 1),
                             error -> send(number, rows, 100 + roundTripMs)));
         }

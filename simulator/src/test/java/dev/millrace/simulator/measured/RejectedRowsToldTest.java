@@ -12,7 +12,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Rows enter a stream's stream of rejected rows, as they do from line protocol and the connectors. */
 final class RejectedRowsToldTest {
-    private static final String REJECTED = "CREATE STREAM %s_rejected (source VARCHAR, reason VARCHAR, content VARCHAR);";
+    private static final String REJECTED =
+            "CREATE STREAM %s_rejected (source VARCHAR, reason VARCHAR, content VARCHAR);";
     private static final String STREAMS = """
             CREATE STREAM s (ts TIMESTAMP, kw BIGINT, WATERMARK FOR ts AS %s - INTERVAL '1 s') WITH (max_ahead = '1 second');
             CREATE STREAM other (kw BIGINT); CREATE QUERY apart AS SELECT kw FROM other;""" + REJECTED.formatted("S");

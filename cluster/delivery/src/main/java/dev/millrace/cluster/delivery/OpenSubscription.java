@@ -79,7 +79,13 @@ final class OpenSubscription implements Subscription {
         lateNotices = new LateNotices(this, all.followers(), twinLegs);
         streamNotices = new StreamNotices(view, tracks, outbox::add);
         hasCursorFromNow = starts.stream().anyMatch(Start::fromNow);
-        progress = new Progress(view, tracks, starts, isForUser && !hasCursorFromNow, lateNotices::takeProgress, streamNotices::witness);
+        progress = new Progress(
+                view,
+                tracks,
+                starts,
+                isForUser && !hasCursorFromNow,
+                lateNotices::takeProgress,
+                streamNotices::witness);
     }
 
     void addTrack(Start start, UnaryOperator<QueryInfo> spelling) {

@@ -1,7 +1,5 @@
 package dev.millrace.cluster.delivery;
 
-import java.util.TreeMap;
-import java.util.NavigableMap;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Lives;
@@ -22,6 +20,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -225,7 +224,10 @@ final class StreamNotices {
         List<Audience> audience = news.isEmpty() ? List.of() : everyone();
         for (Change.SourceLost rows : news) {
             long from = Math.max(rows.span().from(), lastRejections.getOrDefault(rows.streamId(), 0L));
-            tellRejection(new Change.SourceLost(rows.streamId(), new Gap(from, rows.span().to())), audience);
+            tellRejection(
+                    new Change.SourceLost(
+                            rows.streamId(), new Gap(from, rows.span().to())),
+                    audience);
             lastRejections.put(rows.streamId(), rows.span().to());
         }
     }

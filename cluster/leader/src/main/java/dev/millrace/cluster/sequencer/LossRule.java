@@ -1,7 +1,5 @@
 package dev.millrace.cluster.sequencer;
 
-import dev.millrace.cluster.view.StreamInfo;
-import dev.millrace.engine.time.Gap;
 import dev.millrace.cluster.sequencer.commands.Decision;
 import dev.millrace.cluster.sequencer.commands.Proposal;
 import dev.millrace.cluster.sequencer.history.AuditLog;
@@ -10,9 +8,11 @@ import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.ShardId;
+import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.Gap;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -99,7 +99,8 @@ final class LossRule {
         audit.addLostEnd(between.from(), view.time());
         for (StreamInfo stream : view.catalog().liveStreams()) {
             if (!stream.schema().isDerived() && stream.createdAt() <= between.from()) {
-                long to = Math.max(between.to(), view.sourceLosses().lastOf(stream.id()).to() + 1);
+                long to = Math.max(
+                        between.to(), view.sourceLosses().lastOf(stream.id()).to() + 1);
                 make.accept(new Change.SourceLost(stream.id(), new Gap(between.from(), to)));
             }
         }

@@ -1,6 +1,5 @@
 package dev.millrace.cluster.sequencer;
 
-import dev.millrace.cluster.sequencer.batches.RejectionRule;
 import dev.millrace.cluster.placement.FloorRule;
 import dev.millrace.cluster.placement.Lookalikes;
 import dev.millrace.cluster.placement.SplitRule;
@@ -10,6 +9,7 @@ import dev.millrace.cluster.sequencer.batches.DerivedRule;
 import dev.millrace.cluster.sequencer.batches.LongReplies;
 import dev.millrace.cluster.sequencer.batches.ProducerTable;
 import dev.millrace.cluster.sequencer.batches.RecentPoints;
+import dev.millrace.cluster.sequencer.batches.RejectionRule;
 import dev.millrace.cluster.sequencer.batches.SeriesRule;
 import dev.millrace.cluster.sequencer.clock.SteadiedClock;
 import dev.millrace.cluster.sequencer.commands.Decision;

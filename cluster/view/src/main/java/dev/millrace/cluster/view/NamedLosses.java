@@ -1,7 +1,5 @@
 package dev.millrace.cluster.view;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -11,8 +9,10 @@ import it.unimi.dsi.fastutil.longs.LongSets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

@@ -80,7 +80,8 @@ public final class SourceLosses implements ViewPart {
                 Change.SourceLost.class,
                 lost -> add(spans.computeIfAbsent(lost.streamId(), id -> new ArrayList<>()), lost.span()));
         changes.on(Change.RowsRejected.class, rows -> {
-            boolean goesOn = rows.span().from() <= lastRejectionOf(rows.streamId()).to();
+            boolean goesOn =
+                    rows.span().from() <= lastRejectionOf(rows.streamId()).to();
             List<Gap> known = rejected.computeIfAbsent(rows.streamId(), id -> new ArrayList<>());
             add(known, goesOn ? known.remove(known.size() - 1).joinedWith(rows.span()) : rows.span());
         });
