@@ -15,6 +15,9 @@ About 1,500 seeds from 1000201 on were run by a model that tested the simulator,
 Nine of about 950 further seeds failed there too. On 0.5.0, seed 1000048 once failed `Prompt` as 1001485 did. None has a marked test.
 Run again on a later build, 1000048, 1000249, 1000669, 1000935, 1001485 and 1001694 pass, which does not show that their causes are gone. The two with `accepted_at` 7 ms past its bound, and 1000935 and 1001694, were never traced. Seed 1000919 was traced to [W97](w97-doubt-after-early-power-cuts.md).
 
+Seed 1000935 was later sought at 15 commits of that night and morning: def279c7, 81247d3e, e251adc2, f6110d6a, de74662c, 7760ac0a, a0cb0230, 45accaaa, e4ad776c, fe2a0009, c8f1b4bb, 8536f2ee, ee7945e9, 929abca9 and 04ba89e7.
+It takes seven different courses on them, and passes on each. The build that failed was not recorded, and may never have been committed. So its cause is unknown, and this does not show that it is gone.
+
 At c2e4d064, 13 of 420 new seeds failed.
 
 | Seed | Check | What it saw |

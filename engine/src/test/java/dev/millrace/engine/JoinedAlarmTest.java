@@ -4,11 +4,13 @@ import static dev.millrace.engine.AlarmRig.START;
 import static dev.millrace.engine.AlarmRig.row;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.engine.time.Edition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Keys that a table change takes out of an alarm's filter. */
+/** Keys that a table change takes out of an alarm's filter, and holds whose limit it changes. */
 class JoinedAlarmTest {
     private static final String COLUMNS = "k INT, v DOUBLE";
     private static final String JOIN = " JOIN meters USING (k) PER k WHERE live RAISE WHEN ";
@@ -85,6 +87,57 @@ class JoinedAlarmTest {
                 .restartAt(1000);
         assertThat(rig.changesBy(9000))
                 .containsExactly("1 raised 100 100 9.0 null", "1 cleared 3000 3000 null " + REASON);
+    }
+
+    /** The column {@code feeder} stands for a limit. Key 1's is lifted past its reading, and key 2's not so far. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "JOIN meters USING (k) PER k",
+                "LEFT JOIN meters USING (k) PER k",
+                "JOIN meters ON meters.k = m - 10 PER s.k",
+                "JOIN meters one ON one.k = m - 10 JOIN meters ON meters.k = one.k + 0 PER s.k"
+            })
+    void aHoldIsJudgedAgainWhenItsLimitChanges(String join) {
+        for (long restart : new long[] {200, 700}) {
+            AlarmRig rig = withMeters(
+                            COLUMNS + ", m INT", "ON s " + join + " RAISE WHEN v > meters.feeder FOR 1 SECOND")
+                    .send(100, row(1, 9.0, 11), row(2, 9.0, 12))
+                    .write(500, "UPSERT INTO meters VALUES (1, 10, TRUE), (2, 8, TRUE)")
+                    .restartAt(restart)
+                    .write(800, "UPDATE meters SET feeder = 7 WHERE k = 1");
+            assertThat(rig.changesBy(5000)).singleElement().asString().startsWith("2 raised 1100 100 9.0 8");
+        }
+    }
+
+    @Test
+    void soIsOneThatWouldClearItsKey() {
+        AlarmRig rig = withMeters(COLUMNS, "ON s" + JOIN + "v > 50 CLEAR WHEN v < feeder FOR 1 SECOND")
+                .send(100, row(1, 99.0))
+                .send(200, row(1, 5.0))
+                .write(500, "UPDATE meters SET feeder = 3 WHERE k = 1");
+        assertThat(rig.changesBy(5000)).singleElement().asString().startsWith("1 raised");
+    }
+
+    /** The hold is over at 1,100, and the watermark passes that at 3,100. */
+    @ParameterizedTest
+    @CsvSource({"900, 0", "2000, 1"})
+    void aLimitThatChangesAfterAHoldOnMeasuredTimeDoesNotUndoIt(long changedAt, int raised) {
+        AlarmRig rig = withMeters(
+                        COLUMNS + ", ts TIMESTAMP, WATERMARK FOR ts AS accepted_at - INTERVAL '2' SECOND",
+                        "ON s" + JOIN + "v > feeder FOR 1 SECOND")
+                .send(100, row(1, 9.0, AlarmRig.START + 100))
+                .write(changedAt, "UPDATE meters SET feeder = 10 WHERE k = 1");
+        assertThat(rig.changesBy(9000)).hasSize(raised);
+    }
+
+    @Test
+    void beforeTheNinthEditionAHoldKeepsItsLimit() {
+        AlarmRig rig = withMeters(COLUMNS, "ON s" + JOIN + "v > feeder FOR 1 SECOND")
+                .begin(Edition.NINTH, 600)
+                .send(100, row(1, 9.0))
+                .write(500, "UPDATE meters SET feeder = 10 WHERE k = 1");
+        assertThat(rig.changesBy(5000)).hasSize(1);
     }
 
     private static AlarmRig withMeters(String columns, String definition) {

@@ -11,6 +11,7 @@ import dev.millrace.sql.SqlCompiler;
 import dev.millrace.sql.Statement;
 import dev.millrace.sql.plan.AlarmRule;
 import dev.millrace.sql.plan.Derivation;
+import dev.millrace.sql.plan.JoinedValues;
 import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.sql.plan.Rhythm;
 import dev.millrace.sql.plan.StoredPlan;
@@ -135,7 +136,7 @@ final class Replanning {
                 });
     }
 
-    /** Without what the sequencer sets, and a form of rule that makes no difference where there is neither a hold nor a stamp. */
+    /** Without what the sequencer sets, the columns that only a hold needs, and a form of rule that makes no difference where there is neither a hold nor a stamp. */
     private static QueryPlan essenceOf(QueryPlan plan) {
         if (plan instanceof QueryPlan.Alarm alarm
                 && alarm.rule() instanceof AlarmRule.OnRows rows
@@ -144,6 +145,9 @@ final class Replanning {
                                 + rows.conditions().clear().holdMs()
                         == 0) {
             return new QueryPlan.Alarm(alarm.source(), rows.conditions());
+        }
+        if (plan instanceof QueryPlan.Alarm alarm) {
+            return JoinedValues.withoutIdleColumns(alarm);
         }
         return plan instanceof QueryPlan.Sequence sequence ? sequence.joiningLate() : plan;
     }

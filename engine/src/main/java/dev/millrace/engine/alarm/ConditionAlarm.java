@@ -397,17 +397,36 @@ abstract class ConditionAlarm implements Alarm {
         for (KeyState state : keysOnHold()) {
             if (state.reading.length() == 0) {
                 state.holdHasGap = true;
-                continue;
-            }
-            block.begin(end);
-            block.add(new ByteReader(state.reading));
-            if (isAwaited(state, block, 0, judge.meets(rule.raise(), block, 0))) {
-                state.report = judge.report(rule, block, 0);
-                recount(state);
             } else {
-                breakHold(state);
-                state.holdHasGap = false;
+                judgeHoldAgain(state, block, end);
             }
+        }
+    }
+
+    /** Joins the holds' readings to the tables as they are at this time of the log's, and judges those that differ. */
+    final void joinHoldsAgain(Stream<KeyState> holds, JoinedLimits limits, long time, long end) {
+        List<KeyState> held = holds.filter(state -> state.reading.length() > 0).toList();
+        List<Bytes> joined =
+                limits.joinAgain(held.stream().map(state -> state.reading).toList(), time);
+        for (int index = 0; index < held.size(); index++) {
+            KeyState state = held.get(index);
+            if (!state.reading.equals(joined.get(index))) {
+                state.reading = joined.get(index);
+                judgeHoldAgain(state, limits.block, end);
+            }
+        }
+        limits.block.release();
+    }
+
+    private void judgeHoldAgain(KeyState state, Readings block, long end) {
+        block.begin(end);
+        block.add(new ByteReader(state.reading));
+        if (isAwaited(state, block, 0, judge.meets(rule.raise(), block, 0))) {
+            state.report = judge.report(rule, block, 0);
+            recount(state);
+        } else {
+            breakHold(state);
+            state.holdHasGap = false;
         }
         // They belong to no new record.
         judge.takeFaults();

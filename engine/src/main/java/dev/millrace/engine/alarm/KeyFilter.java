@@ -10,9 +10,7 @@ import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.sql.plan.TableLookup;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -20,28 +18,20 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Follows the tables of an alarm's {@link KeyCondition} and {@link JoinedKey}s, to find the keys that they shut out. Times are the log's. */
-public final class KeyFilter {
+public final class KeyFilter extends FollowedTables {
     private final @Nullable KeyCondition condition;
     private final List<JoinedRows> joined;
-    private final List<String> followed;
     private final KeyFormat keys;
     private final Judge judge;
-    private final Map<String, Table> tables = new HashMap<>();
 
     public KeyFilter(QueryPlan.Alarm plan, KeyFormat keys, Judge judge) {
+        super(KeyCondition.tablesOfKeys(plan));
         condition = KeyCondition.of(plan);
         joined = plan.joinedKeys().stream()
                 .map(key -> new JoinedRows(key, keys, judge))
                 .toList();
-        followed = KeyCondition.tablesFollowedBy(plan);
         this.keys = keys;
         this.judge = judge;
-    }
-
-    public void useTable(String name, Table table) {
-        if (followed.contains(name)) {
-            tables.put(name, table);
-        }
     }
 
     public long retainedBytes() {
@@ -50,15 +40,6 @@ public final class KeyFilter {
             bytes += rows.retainedBytes();
         }
         return bytes;
-    }
-
-    /** When a table next changes. The alarm has heard of every change through a table's horizon. */
-    long nextChangeAfter(long time) {
-        long next = Alarm.NEVER;
-        for (Table table : tables.values()) {
-            next = Math.min(next, table.nextChangeAfter(Math.max(time, table.horizon())));
-        }
-        return next;
     }
 
     /** Whether the tables are known to be the same at both times. */
@@ -93,7 +74,7 @@ public final class KeyFilter {
     /** Those of these keys that are shut out at this time, in order. */
     List<Key> shutOut(List<Key> candidates, long time) {
         List<Key> out = new ArrayList<>();
-        if (tables.size() < followed.size()) {
+        if (!hasAllTables()) {
             return out;
         }
         long at = tables.values().stream().mapToLong(Table::horizon).reduce(time, Math::max);

@@ -21,6 +21,10 @@ public final class RecordAlarm extends ConditionAlarm {
     private final RecentStamps newest;
     private final KeyChanges keyChanges;
     private final @Nullable KeyReviews reviews;
+    private final @Nullable JoinedLimits limits;
+
+    /** Its holds rest on the tables as they were in the result that ends here. */
+    private long joinedThrough = Long.MIN_VALUE;
 
     /** A rule whose hold has just been shortened finds holds that are overdue. */
     private long resumedAt = Long.MIN_VALUE;
@@ -31,11 +35,13 @@ public final class RecordAlarm extends ConditionAlarm {
             Judge judge,
             HoldClock clock,
             @Nullable KeyReviews reviews,
+            @Nullable JoinedLimits limits,
             RuleChange rules,
             LongPredicate holdsRowsUpAt) {
         super(rule, changes, judge);
         this.clock = clock;
         this.reviews = reviews;
+        this.limits = limits;
         this.rules = rules;
         this.holdsRowsUpAt = holdsRowsUpAt;
         newest = new RecentStamps(clock);
@@ -141,6 +147,12 @@ public final class RecordAlarm extends ConditionAlarm {
             reviews.leaving(end, key -> stateOf(key) != null, this::keptKeys)
                     .forEach(key -> leave(key, clock.presentAt(end), Changes.SHUT_OUT));
         }
+        if (limits != null && limits.nextEndAfter(end - 1) <= end) {
+            // A hold that was over before the change, and only waits for the watermark, is left as it is.
+            joinHoldsAgain(
+                    keysOnHold().stream().filter(state -> dueAt(state) > clock.presentAt(end)), limits, end, end);
+        }
+        joinedThrough = end;
         newest.sweep(end);
         keyChanges.sweep(end);
         if (raising.isEmpty() && clearing.isEmpty()) {
@@ -186,8 +198,12 @@ public final class RecordAlarm extends ConditionAlarm {
     @Override
     public long nextEnd() {
         long doubtEnd = doubted.isEmpty() ? NEVER : clock.endThatPasses(doubtEndsAt(doubted.first()));
+        long holdEnd = Math.min(doubtEnd, Math.min(nextEndOf(raising), nextEndOf(clearing)));
+        if (limits != null && !(raising.isEmpty() && clearing.isEmpty())) {
+            holdEnd = Math.min(holdEnd, limits.nextEndAfter(Math.max(resumedAt, joinedThrough)));
+        }
         return Math.min(
-                Math.max(resumedAt + 1, Math.min(doubtEnd, Math.min(nextEndOf(raising), nextEndOf(clearing)))),
+                Math.max(resumedAt + 1, holdEnd),
                 Math.min(newest.nextEnd(), reviews == null ? NEVER : reviews.nextEnd()));
     }
 

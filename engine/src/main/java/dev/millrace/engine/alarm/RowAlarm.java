@@ -25,6 +25,7 @@ public final class RowAlarm extends ConditionAlarm {
     private final CloseTimes closeTimes;
     private final DecidingRows decidingRows;
     private final @Nullable KeyFilter filter;
+    private final @Nullable JoinedLimits limits;
 
     private long closedThrough = Long.MIN_VALUE;
 
@@ -40,11 +41,13 @@ public final class RowAlarm extends ConditionAlarm {
             Readings buffer,
             Judge judge,
             @Nullable KeyFilter filter,
+            @Nullable JoinedLimits limits,
             Surroundings log) {
         super(((AlarmRule.OnRows) plan.rule()).conditions(), new Changes(buffer.keys, plan.givesReasons()), judge);
         stampColumn = ((AlarmRule.OnRows) plan.rule()).stampColumn();
         this.buffer = buffer;
         this.filter = filter;
+        this.limits = limits;
         grid = WindowGrid.of(plan);
         marks = log.marksOf(query);
         closeTimes = log.closeTimes();
@@ -88,6 +91,9 @@ public final class RowAlarm extends ConditionAlarm {
 
     @Override
     void finish(long end) {
+        if (limits != null && limits.hasAllTables()) {
+            joinHoldsAgain(holdsOverBy(end), limits, closeTimes.of(end), end);
+        }
         decidingRows.takeEach(buffer, end, instant -> judgeReading(buffer.key(0), end));
         if (filter != null) {
             long time = closeTimes.of(end);
@@ -97,12 +103,16 @@ public final class RowAlarm extends ConditionAlarm {
             filteredAt = time;
             filteredThrough = closeTimes.sameThrough(end);
         }
-        Stream.of(raising, clearing)
-                .flatMap(onHold -> onHold.stream().takeWhile(state -> endThatPasses(state) <= end))
+        holdsOverBy(end)
                 .sorted(Comparator.comparingLong(this::dueAt).thenComparing(state -> state.key))
                 .toList()
                 .forEach(state -> endHold(state, end));
         closedThrough = end;
+    }
+
+    private Stream<KeyState> holdsOverBy(long end) {
+        return Stream.of(raising, clearing)
+                .flatMap(onHold -> onHold.stream().takeWhile(state -> endThatPasses(state) <= end));
     }
 
     private void judgeReading(Key key, long end) {

@@ -7,6 +7,7 @@ import dev.millrace.engine.alarm.CountAlarm;
 import dev.millrace.engine.alarm.Doubts;
 import dev.millrace.engine.alarm.Handling;
 import dev.millrace.engine.alarm.HoldClock;
+import dev.millrace.engine.alarm.JoinedLimits;
 import dev.millrace.engine.alarm.Judge;
 import dev.millrace.engine.alarm.KeyFilter;
 import dev.millrace.engine.alarm.KeyFormat;
@@ -28,6 +29,7 @@ import dev.millrace.engine.sequence.Steps;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.Watermark;
 import dev.millrace.sql.plan.AlarmRule;
+import dev.millrace.sql.plan.JoinedValues;
 import dev.millrace.sql.plan.KeyCondition;
 import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.sql.plan.Timing;
@@ -91,11 +93,18 @@ public final class AlarmMaker {
                 : new KeyFilter(plan, readingsFor(plan).keys, judge);
     }
 
+    /** Null unless the alarm keeps readings that have values from tables. */
+    public @Nullable JoinedLimits limitsFor(QueryPlan.Alarm plan) {
+        JoinedValues values = JoinedValues.of(plan);
+        return values == null ? null : new JoinedLimits(values, readingsFor(plan), judge, log.rules());
+    }
+
     /** {@code holdsRowsUpAt} tells whether the cluster may have held up the records of the result that ends then. */
     public Alarm make(
             QueryPlan.Alarm plan,
             RegisteredQuery query,
             @Nullable KeyFilter filter,
+            @Nullable JoinedLimits limits,
             WatermarkMoves moves,
             LongPredicate holdsRowsUpAt) {
         if (plan.rule() instanceof AlarmRule.OnRaised counts) {
@@ -104,7 +113,7 @@ public final class AlarmMaker {
                     ? new CountAlarm(rule, readingsFor(plan), judge, doubtsOf(query, plan, false))
                     : new MeasuredCountAlarm(rule, readingsFor(plan), judge, doubtsOf(query, plan, false));
         } else if (plan.rule() instanceof AlarmRule.OnRows) {
-            return new RowAlarm(plan, query, readingsFor(plan), judge, filter, log);
+            return new RowAlarm(plan, query, readingsFor(plan), judge, filter, limits, log);
         } else if (plan.source() instanceof QueryPlan.Windowed) {
             return new WindowAlarm(plan, query, readingsFor(plan), judge, filter, log);
         }
@@ -120,6 +129,7 @@ public final class AlarmMaker {
                         judge,
                         clock,
                         reviews,
+                        limits,
                         log.rules(),
                         holdsRowsUpAt);
     }

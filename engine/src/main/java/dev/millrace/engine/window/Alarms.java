@@ -8,6 +8,7 @@ import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.alarm.Alarm;
 import dev.millrace.engine.alarm.Changes;
 import dev.millrace.engine.alarm.Handling;
+import dev.millrace.engine.alarm.JoinedLimits;
 import dev.millrace.engine.alarm.KeyFilter;
 import dev.millrace.engine.alarm.Outages;
 import dev.millrace.engine.alarm.Readings;
@@ -84,18 +85,21 @@ final class Alarms {
     void add(StandingQuery query, RegisteredQuery registered, QueryPlan.Alarm plan) {
         StreamClocks.Clock stream = clocks.of(registered.streamId());
         KeyFilter filter = maker().filterFor(plan);
+        JoinedLimits limits = maker().limitsFor(plan);
         StandingAlarm alarm = new StandingAlarm(
                 query,
                 maker().make(
                                 plan,
                                 registered,
                                 filter,
+                                limits,
                                 stream.moves(),
                                 end -> output.holdsRowsUpAt(registered.streamId(), end)),
                 maker().readingsFor(plan),
                 filter,
                 plan,
                 registered);
+        alarm.limits = limits;
         query.alarm = alarm;
         byId.put(query.id, alarm);
         AlarmRule.Measured measured = plan.rule().measured();
@@ -130,6 +134,7 @@ final class Alarms {
                         plan,
                         alarm.registered,
                         alarm.filter,
+                        alarm.limits,
                         stream.moves(),
                         end -> output.holdsRowsUpAt(alarm.streamId, end));
         if (alarm.keys.keyCount() > 0) {
@@ -268,8 +273,11 @@ final class Alarms {
         rosters.useTable(followed.table(), followed.alarmIds());
         for (long id : followed.alarmIds()) {
             StandingAlarm alarm = byId.get(id);
-            if (alarm != null && alarm.filter != null) {
-                alarm.filter.useTable(followed.name(), followed.table());
+            if (alarm != null && (alarm.filter != null || alarm.limits != null)) {
+                Optional.ofNullable(alarm.filter)
+                        .ifPresent(filter -> filter.useTable(followed.name(), followed.table()));
+                Optional.ofNullable(alarm.limits)
+                        .ifPresent(limits -> limits.useTable(followed.name(), followed.table()));
                 resetTimer(alarm);
             }
         }

@@ -3,6 +3,7 @@ package dev.millrace.engine.window;
 import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.alarm.Alarm;
 import dev.millrace.engine.alarm.Handling;
+import dev.millrace.engine.alarm.JoinedLimits;
 import dev.millrace.engine.alarm.KeyFilter;
 import dev.millrace.engine.alarm.Readings;
 import dev.millrace.sql.plan.AlarmRule;
@@ -37,6 +38,10 @@ final class StandingAlarm {
     /** Null unless it reads windows on {@code accepted_at}. */
     @Nullable
     DoubtedWindows doubted;
+
+    /** Null unless it keeps readings that have values from tables. */
+    @Nullable
+    JoinedLimits limits;
 
     /** Null until an operator handles a key. */
     @Nullable

@@ -119,6 +119,20 @@ final class OutdatedQueriesTest {
     }
 
     @Test
+    void anOlderAlarmIsNamedOnlyIfAHoldOfItsCannotFindItsLimitAgain() throws IOException {
+        Site site = open("older-plans/level-8", 17);
+        String alarms = """
+                CREATE OR REPLACE ALARM by_key ON s JOIN t USING (k) PER k RAISE WHEN v > t.hi FOR %1$d SECONDS;
+                CREATE OR REPLACE ALARM at_once ON s JOIN t USING (k) RAISE WHEN v > %1$d * t.hi;
+                CREATE OR REPLACE ALARM held ON s JOIN t USING (k) RAISE WHEN v > t.hi FOR %1$d SECONDS""";
+        site.sql(Site.ADMIN, alarms.formatted(2));
+        finalizeUpgrade(site);
+        site.sql(Site.ADMIN, alarms.formatted(3));
+
+        assertThat(named(site)).contains("held").doesNotContain("by_key", "at_once");
+    }
+
+    @Test
     void aReaderIsNamedOnceAReplacementUnderItKeepsItFromClearing() {
         Site site = new Site(new World(2), 0);
         String input =

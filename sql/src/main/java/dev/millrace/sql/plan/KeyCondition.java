@@ -50,8 +50,16 @@ public record KeyCondition(Expr condition, List<TableLookup> lookups) {
         return new KeyCondition(condition, lookupsIn(condition, new ArrayList<>()));
     }
 
-    /** The keys of the names of the tables whose changes can add or remove a key of this plan. */
+    /** The keys of the names of the tables whose changes can add or remove a key of this plan, or break a hold. */
     public static List<String> tablesFollowedBy(QueryPlan plan) {
+        JoinedValues values = JoinedValues.of(plan);
+        return Stream.concat(tablesOfKeys(plan).stream(), values == null ? Stream.empty() : values.tables().stream())
+                .distinct()
+                .toList();
+    }
+
+    /** Those that can add or remove a key. */
+    public static List<String> tablesOfKeys(QueryPlan plan) {
         AlarmRule.Roster roster = AlarmRule.Roster.of(plan);
         KeyCondition condition = of(plan);
         if (roster != null) {
@@ -90,7 +98,7 @@ public record KeyCondition(Expr condition, List<TableLookup> lookups) {
     }
 
     /** A window's bound is in no record, so it stands as an input that none has. */
-    private static Expr overRecord(Expr output, QueryPlan source) {
+    static Expr overRecord(Expr output, QueryPlan source) {
         if (!(source instanceof QueryPlan.Windowed windows)) {
             return output;
         }

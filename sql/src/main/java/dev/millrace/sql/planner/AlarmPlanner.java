@@ -13,6 +13,7 @@ import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Flavour;
 import dev.millrace.sql.plan.JoinDemands;
 import dev.millrace.sql.plan.JoinedKey;
+import dev.millrace.sql.plan.JoinedValues;
 import dev.millrace.sql.plan.KeyCondition;
 import dev.millrace.sql.plan.Literals;
 import dev.millrace.sql.plan.QueryPlan;
@@ -91,6 +92,9 @@ final class AlarmPlanner {
         }
         Expr filter = from.bindFilter(alarm.where, alarm.start);
         AlarmRule rule = alarm.silence != null ? planSilence() : planConditions();
+        if (keepsJoinColumns()) {
+            JoinedValues.missingFrom(planOf(filter, rule)).forEach(column -> toReading(column, alarm.start));
+        }
         int reasons = reasonCountOf(planOf(filter, rule));
         if (reasons > 0) {
             reading.addAll(Collections.nCopies(reasons, QueryPlan.Alarm.REASON));
@@ -139,6 +143,11 @@ final class AlarmPlanner {
             from.grouping.addKey(stamp, alarm.start);
             stampColumn = ((Expr.Input) toReading(stamp, alarm.start)).index();
         }
+    }
+
+    /** So that a change to a table can break a hold. It does so with no FOR too, which a replacement may add. */
+    private boolean keepsJoinColumns() {
+        return windowed ? onRows && letsRowsStand() : budget.level() >= Cohorts.NINTH;
     }
 
     /** The fewest that will do, so that an alarm which needs no more than a stored one has the same plan, and can replace it. */
