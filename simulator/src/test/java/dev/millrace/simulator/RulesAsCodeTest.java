@@ -414,10 +414,10 @@ class RulesAsCodeTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"s", "(SELECT id" + SECONDS + "GROUP BY window_end, id)"})
-    void anAlarmDoesNotForgetItsKeysForAnotherRetention(String source) {
+    void anAlarmDoesNotForgetItsKeysForAShorterRetention(String source) {
         String rule = "CREATE ALARM a WITH (retention = '%d days') ON " + source + " PER id RAISE WHEN id > 0";
-        apply("", rule.formatted(1));
-        assertThat(refusal("APPLY;" + rule.formatted(7))).contains("would forget its raised keys");
+        apply("", rule.formatted(7));
+        assertThat(refusal("APPLY;" + rule.formatted(1))).contains("would forget its raised keys");
     }
 
     @Test

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** What APPLY compares its rules with. Make it on the loop; it may then be read on any one thread. */
 final class Deployed {
     final long time;
+    final boolean lengthensRetentions;
     final Inventory inventory;
     final Known known;
 
@@ -34,6 +35,7 @@ final class Deployed {
 
     Deployed(ClusterView view) {
         time = view.time();
+        lengthensRetentions = view.resultRetentions().canBeLengthened();
         inventory = Inventory.of(view);
         known = new Known(view, "trial");
         underCounters = Replacement.underCounters(view);

@@ -126,7 +126,7 @@ public record KeptResults(
         long gone = 0;
         for (QueryInfo life : lives) {
             gone = Math.max(gone, view.purges().throughEnd(life, view));
-            long expired = Math.min(view.expiredThrough(life.retentionMs()), life.endsAt());
+            long expired = Math.min(view.resultRetentions().expiredThrough(life), life.endsAt());
             if (expired > life.givesAfter()) {
                 gone = Math.max(gone, life.clock().endAt(expired, view));
             }

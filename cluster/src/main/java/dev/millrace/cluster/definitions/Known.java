@@ -45,6 +45,7 @@ final class Known implements Cohorts {
     private final Map<String, QueryInfo> understudies = new HashMap<>();
     private final String occasion;
     private final int level;
+    private final boolean lengthensRetentions;
     private final long eighthBeganAt;
     private final long ninthBeganAt;
     private boolean readCohorts;
@@ -57,6 +58,7 @@ final class Known implements Cohorts {
         catalog = view.catalog();
         this.occasion = occasion;
         level = view.level();
+        lengthensRetentions = view.resultRetentions().canBeLengthened();
         eighthBeganAt = view.rulesChangedAt(Edition.EIGHTH);
         ninthBeganAt = view.rulesChangedAt(Edition.NINTH);
         catalog.stops().forEach(stop -> stopped.add(stop.queryId()));
@@ -229,13 +231,19 @@ final class Known implements Cohorts {
         }
         readCohorts |= key != null && !Objects.equals(schemas.get(key), streams.get(key));
         Name stream = key == null ? derivedStreamOf(newest) : new Name(key, true);
+        List<QueryInfo> subqueries = subqueriesUnder(newest.registration().streamId());
         boolean areOlder = level >= EIGHTH
-                && Stream.ofNullable(derivations.get(newest.registration().streamId()))
-                        .flatMap(derivation -> derivation.inputs().stream())
-                        .filter(input -> input.query().isInternal())
-                        .flatMap(input -> Stream.ofNullable(newestOf(input.query())))
-                        .anyMatch(subquery -> subquery.registration().startsAt() < eighthBeganAt);
-        return stream == null ? null : new Inputs(stream, schemas, names, areOlder);
+                && subqueries.stream().anyMatch(subquery -> subquery.registration().startsAt() < eighthBeganAt);
+        long retentionMs = lengthensRetentions && !subqueries.isEmpty() ? subqueries.get(0).retentionMs() : Long.MAX_VALUE;
+        return stream == null ? null : new Inputs(stream, schemas, names, areOlder, retentionMs);
+    }
+
+    private List<QueryInfo> subqueriesUnder(int streamId) {
+        return Stream.ofNullable(derivations.get(streamId))
+                .flatMap(derivation -> derivation.inputs().stream())
+                .filter(input -> input.query().isInternal())
+                .flatMap(input -> Stream.ofNullable(newestOf(input.query())))
+                .toList();
     }
 
     private void addInputsOf(QueryInfo reader, Set<Integer> searched, Map<String, Schema> schemas, Set<String> names) {
@@ -249,11 +257,7 @@ final class Known implements Cohorts {
             Schema schema = Objects.requireNonNull(schemasById.get(streamId));
             schemas.put(key, schema.asOf(Math.min(schema.version(), query.schemaVersion())));
         } else if (searched.add(streamId)) {
-            Stream.ofNullable(derivations.get(streamId))
-                    .flatMap(derivation -> derivation.inputs().stream())
-                    .filter(input -> input.query().isInternal())
-                    .flatMap(input -> Stream.ofNullable(newestOf(input.query())))
-                    .forEach(subquery -> addInputsOf(subquery, searched, schemas, names));
+            subqueriesUnder(streamId).forEach(subquery -> addInputsOf(subquery, searched, schemas, names));
         }
     }
 

@@ -127,7 +127,8 @@ final class QueryDifference {
         checkForgetsNothing();
         addDrops(edits);
         for (Rule rule : inOrder()) {
-            rule.addTo(edits.statements, isReplacement(rule.name().key()));
+            // After a DROP too, since OR REPLACE gives the stored results a longer retention.
+            rule.addTo(edits.statements, live.containsKey(rule.name().key()));
             report(rule, edits);
         }
         gifts.forEach((key, gift) -> {
@@ -394,14 +395,16 @@ final class QueryDifference {
                 running,
                 (Definition.OfQuery) definitions.get(definitions.size() - 1),
                 new StreamInfo(stream == null ? -1 : stream.id(), create.stream(), create.schema(), 0, 0));
-        if (replacement.changesAnAlarmsRetention() && !consent.allows(key)) {
+        boolean isPossible = replacement.isPossible(
+                isRead, deployed.underCounters.contains(key), deployed.lengthensRetentions, deployed.time);
+        if (!isPossible && replacement.changesAnAlarmsRetention() && !consent.allows(key)) {
             throw Objects.requireNonNull(rules.get(key))
                     .refusal(
                             ErrorCode.NAME_IN_USE,
                             "alarm " + create.name().written()
                                     + " would forget its raised keys to get another retention; keep its retention, or name it in --afresh");
         }
-        return replacement.isPossible(isRead, deployed.underCounters.contains(key), deployed.time);
+        return isPossible;
     }
 
     /** Readers go before what they read. */

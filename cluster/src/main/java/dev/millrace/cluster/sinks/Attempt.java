@@ -368,7 +368,7 @@ final class Attempt implements Poster.Owner {
             context.delivery().passNextDeleted(sink.query(), position.after(), kept -> {
                 long end = kept > position.after()
                         ? kept
-                        : life.clock().endAt(view.expiredThrough(life.retentionMs()), view);
+                        : life.clock().endAt(view.resultRetentions().expiredThrough(life), view);
                 if (end > position.after()) {
                     tellOfLoss(position.after(), end, position.past(end));
                 } else {

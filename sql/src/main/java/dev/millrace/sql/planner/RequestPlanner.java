@@ -51,7 +51,7 @@ import org.jspecify.annotations.Nullable;
 public final class RequestPlanner {
     /** Plans one statement on these streams and by that level's rules, with its subqueries' columns so respelt. */
     private interface Planner {
-        Statement.CreateQuery plan(Streams streams, int level, UnaryOperator<String> spelling);
+        Statement.CreateQuery plan(Streams streams, int level, UnaryOperator<String> spelling, long mostSubqueryRetentionMs);
     }
 
     private final Streams streams;
@@ -257,11 +257,11 @@ public final class RequestPlanner {
         int firstLevel = replacesAlarm ? cohorts.levelOfRunning(name) : cohorts.level();
         Statement.CreateQuery query;
         try {
-            Planner planner = (given, level, spelling) -> body.apply(new Layers(
+            Planner planner = (given, level, spelling, subqueryMs) -> body.apply(new Layers(
                                     given,
                                     name,
                                     this::resultsOf,
-                                    retentionMs,
+                                    Math.min(retentionMs, subqueryMs),
                                     cohortOf(name, statement, replaces),
                                     level,
                                     budget)
@@ -304,13 +304,13 @@ public final class RequestPlanner {
     /** An older alarm's replacement may need a later rule. Whoever applies it then finds whether it can still take over. */
     private Statement.CreateQuery planAtOrAbove(int level, Planner planner) {
         try {
-            return planner.plan(streams, level, UnaryOperator.identity());
+            return planner.plan(streams, level, UnaryOperator.identity(), Long.MAX_VALUE);
         } catch (MillraceException refusal) {
             if (level >= cohorts.level()) {
                 throw refusal;
             }
             budget.startStatement();
-            return planner.plan(streams, cohorts.level(), UnaryOperator.identity());
+            return planner.plan(streams, cohorts.level(), UnaryOperator.identity(), Long.MAX_VALUE);
         }
     }
 
@@ -322,7 +322,7 @@ public final class RequestPlanner {
 
     /**
      * A replacement must read the same subqueries, and an alarm keeps its keys only on the same rows. An added column renames subqueries
-     * and renumbers {@code accepted_at}, so it is planned on the columns that it began with, if those will do.
+     * and renumbers {@code accepted_at}, so it is planned on the columns that it began with, if those will do. A longer retention renames them too.
      */
     private Statement.CreateQuery onRunningInputs(
             Statement.CreateQuery query,
@@ -340,7 +340,8 @@ public final class RequestPlanner {
             Statement.CreateQuery asBefore = planner.plan(
                     hasDistinctStar(statement) ? streams : streams.with(running.schemas()),
                     level,
-                    name -> respelt(name, running.subqueryColumns(), query));
+                    name -> respelt(name, running.subqueryColumns(), query),
+ running.subqueryRetentionMs());
             return asBefore.stream().key().equals(running.stream().key())
                             && asBefore.columnNames().equals(query.columnNames())
                     ? asBefore.withoutSubqueries()

@@ -119,7 +119,7 @@ final class RetentionCheck {
 
     private boolean mayHaveLost(QueryInfo life, Bookmark bookmark) {
         long expired =
-                Math.min(view.expiredThrough(life.retentionMs()), view.cut().time());
+                Math.min(view.resultRetentions().expiredThrough(life), view.cut().time());
         return bookmark.place() < Math.min(Math.max(expired, view.purges().through(life.id())), life.endsAt());
     }
 

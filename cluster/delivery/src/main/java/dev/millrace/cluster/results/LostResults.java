@@ -56,7 +56,7 @@ public record LostResults(Spans spans) {
         Fork fork = view.shardMap().fork(shard);
         long givenAfter = Math.max(query.givesAfter(), fork == null ? 0 : fork.edge());
         long goneThrough =
-                Math.max(view.expiredThrough(query.retentionMs()), view.purges().through(query.id()));
+                Math.max(view.resultRetentions().expiredThrough(query), view.purges().through(query.id()));
         long from = Math.max(givenAfter, goneThrough);
         long to = view.shardMap().foldsUntil(shard, query);
         return spans.spans().stream()

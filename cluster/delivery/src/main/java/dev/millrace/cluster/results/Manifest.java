@@ -15,7 +15,7 @@ record Manifest(Spans held, List<Segment> segments, long nextSegmentId, LastWind
     /**
      * A file of chunks.
      *
-     * @param retentionClassMs the highest power of two in the retention of each of its queries
+     * @param retentionClassMs the highest power of two in the retention that each of its queries had when it was written
      * @param expiresAt when the last of its results is past retention
      * @param chunks points to a {@link Chunk.Index}
      */
@@ -26,5 +26,9 @@ record Manifest(Spans held, List<Segment> segments, long nextSegmentId, LastWind
             long to,
             long expiresAt,
             int chunkCount,
-            SegmentFile.Extent chunks) {}
+            SegmentFile.Extent chunks) {
+        Segment expiringAt(long time) {
+            return new Segment(id, retentionClassMs, from, to, time, chunkCount, chunks);
+        }
+    }
 }

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.results;
 
+import dev.millrace.cluster.view.ResultRetentions;
 import dev.millrace.cluster.results.Manifest.Segment;
 import dev.millrace.cluster.results.SegmentFile.DamagedException;
 import dev.millrace.cluster.runtime.Disk;
@@ -254,11 +255,13 @@ final class ResultArchive {
     }
 
     /**
-     * Deletes the segments that are wholly past retention and before the cut, but for the results that another query has yet to read.
+     * Deletes the segments that are wholly past retention and before the cut, but for the results that another query has yet to read, and those
+     * whose retention has been lengthened.
      *
      * @param readThroughs see {@link Unread#readThroughs}
+     * @param lengthenedMs see {@link ResultRetentions#lengthenedMs}
      */
-    void expire(long now, long cutTime, RunningTime running, Map<Long, Long> readThroughs) {
+    void expire(long now, long cutTime, RunningTime running, Map<Long, Long> readThroughs, Map<Long, Long> lengthenedMs) {
         Map<Long, LastWindows> known = overdue;
         overdue = new TreeMap<>();
         for (Segment segment : List.copyOf(segments)) {
@@ -266,7 +269,12 @@ final class ResultArchive {
             if (segment.expiresAt() < nowLessSkips && segment.to() < cutTime) {
                 try {
                     LastWindows last = known.get(segment.id());
-                    expire(segment, last != null ? last : folder.lastWindowsIn(segment), readThroughs);
+                    expire(
+                            segment,
+                            last != null ? last : folder.lastWindowsIn(segment),
+                            readThroughs,
+                            queryId -> lengthenedMs.containsKey(queryId) ? segment.to() + lengthenedMs.get(queryId) : 0,
+                            nowLessSkips);
                 } catch (DamagedException e) {
                     dropDamaged(e.segmentId());
                 }
@@ -368,9 +376,16 @@ final class ResultArchive {
         }
     }
 
-    private void expire(Segment segment, LastWindows last, Map<Long, Long> readThroughs) throws DamagedException {
-        LastWindows read =
-                last.without(queryId -> last.of(queryId) > readThroughs.getOrDefault(queryId, Long.MAX_VALUE));
+    private void expire(
+            Segment segment, LastWindows last, Map<Long, Long> readThroughs, LongUnaryOperator keptUntil, long now)
+            throws DamagedException {
+        long firstExpiry = Arrays.stream(last.queryIds()).map(keptUntil).min().orElse(0);
+        if (firstExpiry >= now) {
+            segments.set(segments.indexOf(segment), segment.expiringAt(firstExpiry));
+            return;
+        }
+        LastWindows read = last.without(queryId -> keptUntil.applyAsLong(queryId) >= now
+                || last.of(queryId) > readThroughs.getOrDefault(queryId, Long.MAX_VALUE));
         if (read.queryIds().length == last.queryIds().length) {
             noteDeleted(last);
             segments.remove(segment);

@@ -406,12 +406,13 @@ public final class ResultStore {
         long cutTime = view.cutOf(copying.shard());
         RunningTime running = view.running();
         Map<Long, Long> readThroughs = unread.readThroughs();
+        Map<Long, Long> lengthenedMs = view.resultRetentions().lengthenedMs();
         long knownAt = knownAt();
         useDisk(
                 () -> {
                     Long2LongMap added = archive.store(span, blocks, retentionsMs, purged);
                     archive.noteDeleted(deleted);
-                    archive.expire(now, cutTime, running, readThroughs);
+                    archive.expire(now, cutTime, running, readThroughs, lengthenedMs);
                     archive.scrubALittle();
                     archive.forgetQueries(forgotten);
                     List<QueryStop> unseen =

@@ -67,8 +67,9 @@ public final class StoreReads {
                 .map(query -> Long.highestOneBit(query.retentionMs()))
                 .collect(Collectors.toSet());
         // A twin's retention changes as its query's readers come and go.
-        boolean hasTwin = Arrays.stream(request.queryIds()).anyMatch(Twin::isTwin);
-        store.useDisk(() -> archive.answer(request, classMs -> hasTwin || classesMs.contains(classMs)), then);
+        boolean mayHaveChanged = Arrays.stream(request.queryIds())
+                .anyMatch(id -> Twin.isTwin(id) || view.resultRetentions().lengthenedMs().containsKey(id));
+        store.useDisk(() -> archive.answer(request, classMs -> mayHaveChanged || classesMs.contains(classMs)), then);
     }
 
     public void read(ReadRows request, Consumer<ReadReply> then) {

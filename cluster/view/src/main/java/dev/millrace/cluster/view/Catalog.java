@@ -442,6 +442,14 @@ public final class Catalog {
         }
     }
 
+    /** Does nothing if the life has expired, or has such a retention already. */
+    void lengthen(long queryId, long retentionMs) {
+        QueryInfo life = queries.get(queryId);
+        if (life != null && life.retentionMs() < retentionMs) {
+            put(life.withRetention(retentionMs));
+        }
+    }
+
     boolean hasAlarms() {
         return liveAlarmCount > 0;
     }

@@ -114,7 +114,8 @@ public sealed interface Change
                 Change.WindowsDoubted,
                 Change.RowsWhole,
                 Change.RowsRejected,
-                Change.LossWitnessed {
+                Change.LossWitnessed,
+                Change.RetentionLengthened {
     /** Up to the tick with this time, the log is judged by the edition before. In a new cluster that is the first tick. */
     interface NewRules {
         Edition edition();
@@ -439,6 +440,9 @@ public sealed interface Change
 
     /** The records in the ticks through {@code expiredThrough} had outlived an earlier retention, and stay expired. */
     record RetentionChanged(int streamId, long retentionMs, long expiredThrough) implements Change {}
+
+    /** From {@link Edition#NINTH}. The life's results through {@code expiredThrough} had outlived an earlier retention, and stay expired. */
+    record RetentionLengthened(long queryId, long retentionMs, long expiredThrough) implements Change {}
 
     /** Nodes may forget what the table held before this time. */
     record TableHistoryCut(int tableId, long time) implements Change {}

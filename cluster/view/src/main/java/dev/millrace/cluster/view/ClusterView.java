@@ -51,6 +51,7 @@ public final class ClusterView {
     private final Sinks sinks = new Sinks(this);
     private final Owners owners = new Owners();
     private final Retentions retentions = new Retentions(this);
+    private final ResultRetentions resultRetentions = new ResultRetentions(this);
     private final Backfills backfills = new Backfills(this);
 
     /**
@@ -72,7 +73,8 @@ public final class ClusterView {
             reducers,
             sinks,
             owners,
-            retentions);
+            retentions,
+            resultRetentions);
 
     private final Cases<Change> changes = Cases.of(Change.class, cases -> {
         LAYOUT.forEach(kind -> cases.on(kind, change -> onLayoutChanged()));
@@ -170,6 +172,10 @@ public final class ClusterView {
 
     public Owners owners() {
         return owners;
+    }
+
+    public ResultRetentions resultRetentions() {
+        return resultRetentions;
     }
 
     public Retentions retentions() {

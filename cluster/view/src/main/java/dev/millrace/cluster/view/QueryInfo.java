@@ -100,6 +100,10 @@ public record QueryInfo(
                 name, registration, columnNames, sizeMs, retentionMs, startsAt, givesAfter, time, ending, measured);
     }
 
+    public QueryInfo withRetention(long ms) {
+        return new QueryInfo(name, registration, columnNames, sizeMs, ms, startsAt, givesAfter, endsAt, ending, measured);
+    }
+
     /** The same query in another shard, seeing records from this time on. */
     public QueryInfo understudy(long id, ShardId shard, long time) {
         RegisteredQuery there = new RegisteredQuery(

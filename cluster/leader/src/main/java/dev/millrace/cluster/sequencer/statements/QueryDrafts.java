@@ -1,5 +1,6 @@
 package dev.millrace.cluster.sequencer.statements;
 
+import dev.millrace.cluster.view.Lives;
 import dev.millrace.cluster.sequencer.statements.Draft.Step;
 import dev.millrace.cluster.sequencer.statements.Draft.Written;
 import dev.millrace.cluster.view.Catalog;
@@ -122,6 +123,9 @@ final class QueryDrafts {
                     ErrorCode.BAD_SQL, create.line(), what + " is created twice at once; send this in a later request");
         }
         QueryInfo query = define(create, past, streamOf(create), existing);
+        if (existing != null && create.replaces() && touched.containsKey(create.name().key())) {
+            lengthen(existing.life().definition(), create.retentionMs());
+        }
         if (++liveCount > Limits.QUERIES) {
             throw Draft.refusal(
                     ErrorCode.LIMIT_EXCEEDED, create.line(), "past the limit of " + Limits.QUERIES + " queries");
@@ -309,7 +313,7 @@ final class QueryDrafts {
             return existing.newestDefinition().definition();
         }
         Replacement replacement = new Replacement(existing.life().definition(), create, stream);
-        String unkept = replacement.obstacleToState(view.follows(Edition.THIRD));
+        String unkept = replacement.obstacleToState(view.follows(Edition.THIRD), view.resultRetentions().canBeLengthened());
         if (unkept != null) {
             throw Draft.refusal(ErrorCode.BAD_SQL, create.line(), unkept);
         } else if (replacement.isOfAlarm()) {
@@ -324,7 +328,7 @@ final class QueryDrafts {
                     create, "a replacement cannot change " + changed + ", so drop those first, and create them again");
         }
         end(existing.understudy());
-        if (isSame(existing.life(), create, stream)) {
+        if (isSame(existing.life(), create, stream) && !outlasts(existing.life().definition(), create)) {
             touch(create.name().key(), new Standing(existing.life(), null));
             return existing.life().definition();
         }
@@ -337,13 +341,39 @@ final class QueryDrafts {
         if (obstacle != null) {
             throw Draft.refusal(ErrorCode.BAD_SQL, create.line(), obstacle + "; use DROP and CREATE");
         }
-        touch(create.name().key(), new Standing(existing.life(), new Written<>(heir, create.text())));
+        QueryInfo leaving = lengthen(existing.life().definition(), create.retentionMs());
+        touch(
+                create.name().key(),
+                new Standing(new Written<>(leaving, existing.life().text()), new Written<>(heir, create.text())));
         begin(heir, create);
         return heir;
     }
 
+    /** A replacement that never took over may have lengthened its retention past what its own text says. */
+    private boolean outlasts(QueryInfo life, Definition.OfQuery create) {
+        return view.resultRetentions().canBeLengthened() && life.retentionMs() > create.retentionMs();
+    }
+
+    /** Keeps the results of this life, and of those that it took over from, for at least so long. Gives the life as it then is. */
+    private QueryInfo lengthen(QueryInfo newest, long retentionMs) {
+        if (!view.resultRetentions().canBeLengthened()) {
+            return newest;
+        }
+        long firstId = Lives.firstDefinitionOf(newest, catalog).id();
+        Stream.concat(
+                        catalog.lives(newest.name()).stream()
+                                .filter(life -> life.id() >= firstId && life.id() < newest.id()),
+                        Stream.of(newest))
+                .filter(life -> life.retentionMs() < retentionMs)
+                .map(life -> new Change.RetentionLengthened(
+                        life.id(), retentionMs, view.running().before(time, life.retentionMs())))
+                .forEach(change -> steps.accept(new Step(change, "")));
+        return newest.withRetention(Math.max(newest.retentionMs(), retentionMs));
+    }
+
     /** No understudy could rebuild an alarm's keys, so it keeps its registration. */
-    private QueryInfo replaceRule(QueryInfo alarm, Definition.OfQuery create) {
+    private QueryInfo replaceRule(QueryInfo running, Definition.OfQuery create) {
+        QueryInfo alarm = lengthen(running, create.retentionMs());
         touch(create.name().key(), new Standing(new Written<>(alarm, create.text()), null));
         byte[] barePlan =
                 StoredPlan.bare(StoredPlan.decode(create.encodedPlan()).plan()).encode();

@@ -52,8 +52,8 @@ public record Replacement(QueryInfo running, Definition.OfQuery create, StreamIn
     }
 
     /** Every obstacle that the sequencer would find at this time. */
-    public boolean isPossible(boolean isRead, boolean isUnderCounter, long time) {
-        if (obstacleToState(true) != null) {
+    public boolean isPossible(boolean isRead, boolean isUnderCounter, boolean lengthens, long time) {
+        if (obstacleToState(true, lengthens) != null) {
             return false;
         }
         WindowClock clock = create.onMeasuredTime()
@@ -71,7 +71,7 @@ public record Replacement(QueryInfo running, Definition.OfQuery create, StreamIn
 
     /** Why what an alarm, a pattern or DISTINCT ON keeps for each key could not be kept, if so. */
     @Nullable
-    String obstacleToState(boolean checksAddedColumns) {
+    String obstacleToState(boolean checksAddedColumns, boolean lengthens) {
         RegisteredQuery registered = running.registration();
         if (registered.keepsLatestRows() || heir().keepsLatestRows()) {
             return "a query with DISTINCT ON cannot replace or be replaced; to start afresh, use DROP and CREATE";
@@ -83,6 +83,11 @@ public record Replacement(QueryInfo running, Definition.OfQuery create, StreamIn
             return "an alarm that reads accepted_at cannot be replaced once its stream has gained a column; use DROP and CREATE";
         } else if (keepsAlarmsRows() && running.retentionMs() == create.retentionMs()) {
             return null;
+        } else if (keepsAlarmsRows() && lengthens) {
+            return running.retentionMs() < create.retentionMs()
+                    ? null
+                    : "a replacement cannot shorten an alarm's retention of " + running.retentionMs()
+                            + " ms; keep it, or to start afresh, use DROP and CREATE";
         }
         if (registered.wholePlan() instanceof QueryPlan.Alarm before
                 && before.rule() instanceof AlarmRule.OnRaised counts
