@@ -85,6 +85,19 @@ test("the editor says that a name was dropped, beside the rows of a SELECT", asy
   await sees(page, "#answers .warn", "gone was dropped");
 });
 
+test("the editor says that a sum rests on a marked window", async (context) => {
+  await cluster.sql(`
+    CREATE STREAM registers (ts TIMESTAMP, wh BIGINT, WATERMARK FOR ts AS ts);
+    CREATE QUERY used AS SELECT INCREASE(wh) AS wh FROM TUMBLE(registers, ts, INTERVAL '1' MINUTE) GROUP BY window_end`);
+  const misread = (_, n) => ({ ts: Date.UTC(2020, 0, 1) + 10_000 * n, wh: 7300 + n + (n === 15 ? 300 : 0) });
+  await cluster.ingest("registers", ...Array.from({ length: 32 }, misread));
+  const page = await visit(context, "sql");
+  await page.fill("#statements", "SELECT SUM(wh) FROM used");
+  await page.keyboard.press("Control+Enter");
+
+  await sees(page, "#answers .warn", /the window of used .* is marked/);
+});
+
 test("statements whose answer is in doubt are sent again, and apply once", async (context) => {
   const page = await visit(context, "sql");
   const error = { code: "unavailable", message: "no answer in time", retryable: true, retry_after_ms: 1 };

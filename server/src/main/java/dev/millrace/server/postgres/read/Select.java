@@ -4,6 +4,7 @@ import dev.millrace.cluster.definitions.KeptResults;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.delivery.Subscription;
 import dev.millrace.cluster.tables.TableVersion;
+import dev.millrace.engine.sharing.Exprs;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.Name;
 import dev.millrace.server.postgres.wire.PgException;
@@ -15,6 +16,7 @@ import dev.millrace.sql.plan.ReadPlan;
 import dev.millrace.sql.plan.SessionFacts;
 import dev.millrace.sql.planner.ReadPlanner;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -75,7 +77,14 @@ public final class Select {
 
     /** Nothing is read until they are pulled. */
     public Rows rows(ReadPlan plan) {
-        return skip(rowsBeforeOffset(plan), plan.offset());
+        BitSet all = new BitSet();
+        all.set(0, plan.outputs().size());
+        return rows(plan, all);
+    }
+
+    /** @param heeded the outputs that are shown, or that a SELECT above this one chooses its rows by */
+    private Rows rows(ReadPlan plan, BitSet heeded) {
+        return skip(rowsBeforeOffset(plan, HiddenMarks.inputsOf(plan, heeded)), plan.offset());
     }
 
     /** The cluster's time. */
@@ -122,9 +131,10 @@ public final class Select {
         }
     }
 
-    private Source sourceFor(ReadPlan plan) {
+    private Source sourceFor(ReadPlan plan, BitSet shown) {
         if (inner != null) {
-            return new RowsScan(inner.rows(Objects.requireNonNull(innerPlan)));
+            Exprs.forEachInput(plan.where(), shown::set);
+            return new RowsScan(inner.rows(Objects.requireNonNull(innerPlan), shown));
         } else if (table != null) {
             return RowsScan.of(table);
         } else if (kept == null) {
@@ -141,25 +151,31 @@ public final class Select {
         }
         return planner.readsRaised()
                 ? RaisedScan.ofAlarm(context, kept.query())
-                : new WindowScan(context, kept, rangeOf(plan.where(), kept));
+                : marksOf(kept, plan, shown).watch(new WindowScan(context, kept, rangeOf(plan.where(), kept)));
     }
 
-    private Rows rowsBeforeOffset(ReadPlan plan) {
+    private HiddenMarks marksOf(KeptResults results, ReadPlan plan, BitSet shown) {
+        return new HiddenMarks(context, results, input.columns(), plan.where(), shown);
+    }
+
+    private Rows rowsBeforeOffset(ReadPlan plan, BitSet shown) {
         if (plan.groups() != null) {
-            return rank(Stream.of(new GroupScan(context, sourceFor(plan), plan.groups())), plan);
+            return rank(Stream.of(new GroupScan(context, sourceFor(plan, shown), plan.groups())), plan);
         } else if (kept == null
                 || planner.readsRaised()
                 || kept.query().registration().keepsLatestRows()) {
-            return rank(Stream.of(sourceFor(plan)), plan);
+            return rank(Stream.of(sourceFor(plan, shown)), plan);
         }
         KeptResults results = kept;
         WindowRange range = rangeOf(plan.filter(), results);
+        HiddenMarks marks = marksOf(results, plan, shown);
         List<Ranking.SortKey> keys = plan.ranking().keys();
         boolean byWindow = !keys.isEmpty() && keys.get(0).value().equals(Relation.WINDOW_END);
         if (byWindow && keys.get(0).descending()) {
-            return rank(newestFirst(range).stream().map(part -> new WindowScan(context, results, part)), plan);
+            return rank(
+                    newestFirst(range).stream().map(part -> marks.watch(new WindowScan(context, results, part))), plan);
         }
-        Source all = new WindowScan(context, kept, range);
+        Source all = marks.watch(new WindowScan(context, kept, range));
         return byWindow && keys.size() == 1 ? limit(project(all, plan), plan) : rank(Stream.of(all), plan);
     }
 
