@@ -17,7 +17,6 @@ import dev.millrace.server.postgres.read.Interruption;
 import dev.millrace.server.postgres.read.MemoryBudget;
 import dev.millrace.server.postgres.read.SelectOnce;
 import dev.millrace.server.runtime.ReplyBudget;
-import dev.millrace.testkit.KnownBug;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Objects;
@@ -89,7 +88,6 @@ final class SelectAcrossLivesTest {
     }
 
     @Test
-    @KnownBug(value = "A45", shows = "were deleted")
     void keptWindowsOnMeasuredTimeAreGivenThoughTheNextQueryHasLostSome() {
         desk.sql("CREATE" + QUERY.formatted("1 hour", MEASURED));
         desk.world.runFor(3_000);
@@ -103,6 +101,35 @@ final class SelectAcrossLivesTest {
         desk.world.runFor(60_000);
 
         assertThat(select(bounds)).containsExactly(100L);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            DROP QUERY q; CREATE | false | came late
+            CREATE OR REPLACE    | false | came late
+            CREATE OR REPLACE    | true  | lost
+            """)
+    void theyComeWithTheirNoticesOrWordThatThoseAreGone(String change, boolean isToldByTheNext, String words) {
+        desk.sql("CREATE" + QUERY.formatted("1 hour", MEASURED));
+        desk.world.runFor(3_000);
+        long before = desk.now();
+        send(100);
+        if (!isToldByTheNext) {
+            desk.send(before);
+        }
+        desk.sql(change + QUERY.formatted("2 seconds", MEASURED));
+        desk.world.runFor(5_000);
+        if (isToldByTheNext) {
+            desk.send(before);
+        }
+        send(1);
+        desk.world.runFor(60_000);
+
+        assertThat(answer("WHERE window_end BETWEEN " + before + " AND " + (before + 2_000)))
+                .satisfies(answer -> {
+                    assertThat(Objects.requireNonNull(answer.listing()).rows()).containsExactly(List.of(100L));
+                    assertThat(answer.notice()).contains(words);
+                });
     }
 
     private void send(int kw) {
@@ -120,8 +147,14 @@ final class SelectAcrossLivesTest {
     }
 
     private List<Long> select(String rest) {
+        return Objects.requireNonNull(answer(rest).listing()).rows().stream()
+                .map(row -> (Long) Objects.requireNonNull(row.get(0)))
+                .toList();
+    }
+
+    private StatementResult answer(String rest) {
         MemoryAccount account = new MemoryAccount(1 << 30);
-        StatementResult answer = SelectOnce.answer(
+        return SelectOnce.answer(
                 "SELECT kw FROM q " + rest,
                 new Context(
                         session(),
@@ -129,9 +162,6 @@ final class SelectAcrossLivesTest {
                         new ReplyBudget(account).newReader(() -> {}),
                         new Interruption(),
                         notice -> {}));
-        return Objects.requireNonNull(answer.listing()).rows().stream()
-                .map(row -> (Long) Objects.requireNonNull(row.get(0)))
-                .toList();
     }
 
     /** A SELECT blocks its thread, so the world runs inside each call that it makes. */

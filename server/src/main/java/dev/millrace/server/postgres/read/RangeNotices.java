@@ -34,9 +34,18 @@ final class RangeNotices implements Subscriber {
     /** By id, since a plan is costly to decode. */
     private final Map<Long, WindowGrid> grids = new HashMap<>();
 
+    private boolean lossesReachBack;
+
     RangeNotices(KeptResults kept, WindowRange range) {
         this.kept = kept;
         this.range = range;
+    }
+
+    /** A replacement's deleted notices are told as a loss from its own start, but may have been about the windows before it. */
+    static RangeNotices pastDeletedResults(KeptResults kept, WindowRange range) {
+        RangeNotices notices = new RangeNotices(kept, range);
+        notices.lossesReachBack = kept.lives().stream().skip(1).anyMatch(QueryInfo::isReplacement);
+        return notices;
     }
 
     boolean mayHaveLateRows() {
@@ -54,7 +63,17 @@ final class RangeNotices implements Subscriber {
             if (line instanceof ResultLine.QueryNotice own) {
                 add(own.notice(), life -> areOneQuery(own.query(), life));
             } else if (line instanceof ResultLine.StreamNotice shared) {
-                add(shared.notice());
+                Notice notice = shared.notice();
+                add(
+                        lossesReachBack && notice.cause() == Notice.Cause.LOST
+                                ? new Notice(
+                                        notice.cause(),
+                                        Math.min(notice.from(), range.after()),
+                                        notice.to(),
+                                        0,
+                                        0,
+                                        notice.onward())
+                                : notice);
             } else if (line instanceof ResultLine.Failed failed) {
                 gathered.completeExceptionally(failed.error());
             } else if (line instanceof ResultLine.Progress progress

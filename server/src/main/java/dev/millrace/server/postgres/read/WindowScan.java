@@ -45,7 +45,7 @@ final class WindowScan implements Source, Subscriber {
     private final KeptResults kept;
     private final WindowRange range;
     private final BlockingQueue<Delivered> deliveries = new LinkedBlockingQueue<>();
-    private final RangeNotices notices;
+    private RangeNotices notices;
     private @Nullable CompletableFuture<Subscription> subscription;
     private Delivered delivered = new Delivered(Collections.emptyIterator(), () -> {});
     private ResultLine.@Nullable Window window;
@@ -237,7 +237,7 @@ final class WindowScan implements Source, Subscriber {
         }
         subscription = context.node().subscribe(cursorsAfter(range.after(), kept), this);
         if (notices.mayHaveLateRows()) {
-            gatherNotices(context.node().subscribe(cursorsAfter(range.after(), kept), notices));
+            gatherNotices();
         }
         Subscription open = context.interruption().await(subscription);
         open.start();
@@ -248,7 +248,21 @@ final class WindowScan implements Source, Subscriber {
         return List.of(new Cursor(kept.query().name().key(), end).withLife(Cursor.ANY_LIFE));
     }
 
-    private void gatherNotices(CompletableFuture<Subscription> asked) {
+    /** A later life may have a shorter retention. Its deleted windows are then passed over, by a cursor that is past them all. */
+    private void gatherNotices() {
+        try {
+            gatherNotices(cursorsAfter(range.after(), kept));
+        } catch (PgException refusal) {
+            if (refusal.state() != SqlState.SNAPSHOT_TOO_OLD) {
+                throw refusal;
+            }
+            notices = RangeNotices.pastDeletedResults(kept, range);
+            gatherNotices(List.of(cursorsAfter(kept.through(), kept).get(0).withNoticesAfter(0L)));
+        }
+    }
+
+    private void gatherNotices(List<Cursor> cursors) {
+        CompletableFuture<Subscription> asked = context.node().subscribe(cursors, notices);
         try {
             Subscription open = context.interruption().await(asked);
             open.start();
