@@ -17,7 +17,8 @@ It was not built as a list of starts in the consent, which the first idea was, b
 
 **What it cannot tell.** Files that vanish under running nodes have no date, so a consent covers them until some node starts again.
 
-**What is left.** A model testing the fix found by reading that `InputReader.isGivenUp` still heeds a consent that has ended. It stops a reader of a stopped input, with an error. `isAcceptedAfter` would mend that, but a reader of a stuck fork might then wait with nothing that asks for another consent. That fix was not tried. `LostInputTest.evenIfAnEarlierLossWasAcceptedSinceTheStop` shows the bug, and the test before it shows that the reader waits if there was no consent. A first attempt with a `UNION ALL` of small windows showed nothing, since that reader had read as far as the stop before the loss.
+**A reader of a stopped input.** A model testing the fix found by reading that `InputReader.isGivenUp` still heeded a consent that had ended, and stopped the reader with an error. It now asks `isAcceptedAfter`, as the rest do.
+Such a reader could then wait with nothing that asks for another consent, so the problem in `status` names `accept-loss` if an input has stopped. `LostInputTest.evenIfAnEarlierLossWasAcceptedSinceTheStop` shows both. A first attempt with a `UNION ALL` of small windows showed nothing, since that reader had read as far as the stop before the loss.
 
 **Tests.** `DataLossTest.aConsentDoesNotCoverALossThatComesBeforeTheNextCheckpoint` and the two after it.
 

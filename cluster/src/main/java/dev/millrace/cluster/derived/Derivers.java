@@ -137,7 +137,21 @@ public final class Derivers implements Ticks.Listener {
                 : List.of("The queries that read "
                         + stuck.get(0).plan().inputs().get(0).query().written()
                         + (stuck.size() == 1 ? "" : ", and " + (stuck.size() - 1) + " more such sources,")
-                        + " have had none of the results for over " + PROBLEM_AFTER_MS / 1000 + " s.");
+                        + " have had none of the results for over " + PROBLEM_AFTER_MS / 1000 + " s."
+                        + (stuck.stream().anyMatch(this::hasStoppedInput)
+                                ? " An input has stopped. If its last results are lost for good, run accept-loss."
+                                : ""));
+    }
+
+    private boolean hasStoppedInput(DerivedStream stream) {
+        return inputsOf(stream).stream().anyMatch(query -> view.catalog().stop(query.id()) != null);
+    }
+
+    private List<QueryInfo> inputsOf(DerivedStream stream) {
+        return IntStream.range(0, stream.lives().length)
+                .boxed()
+                .flatMap(input -> Stream.ofNullable(stream.input(input, view.catalog())))
+                .toList();
     }
 
     private boolean review() {
@@ -189,14 +203,10 @@ public final class Derivers implements Ticks.Listener {
     }
 
     private boolean hasMoreToCome(DerivedStream stream, Place place) {
-        List<QueryInfo> inputs = IntStream.range(0, stream.lives().length)
-                .boxed()
-                .flatMap(input -> Stream.ofNullable(stream.input(input, view.catalog())))
-                .toList();
         // An input that trails is its stream's only one.
         long through = place.through() + stream.plan().inputs().get(0).trailMs();
-        return inputs.stream().allMatch(query -> query.clock().endAt(view.time(), view) > through)
-                || inputs.stream().anyMatch(query -> view.catalog().stop(query.id()) != null);
+        return inputsOf(stream).stream().allMatch(query -> query.clock().endAt(view.time(), view) > through)
+                || hasStoppedInput(stream);
     }
 
     private boolean isReplicaOf(ShardId shard) {

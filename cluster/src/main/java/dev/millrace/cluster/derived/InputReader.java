@@ -322,12 +322,12 @@ final class InputReader implements Subscriber {
                         .anyMatch(query -> view.shardMap().hasHad(shard, query)));
     }
 
-    /** Whether the input has stopped, and an operator has accepted a loss since. */
+    /** Whether the input has stopped, and an operator has accepted a loss since, which no later one can have followed. */
     private boolean isGivenUp() {
         return host.view().catalog().lives(name).stream()
                 .filter(this::isOurs)
                 .flatMap(query -> Stream.ofNullable(host.view().catalog().stop(query.id())))
-                .anyMatch(stopped -> stopped.time() < host.view().losses().acceptedAt());
+                .anyMatch(stopped -> host.view().losses().isAcceptedAfter(stopped.time()));
     }
 
     private void fail(String what) {

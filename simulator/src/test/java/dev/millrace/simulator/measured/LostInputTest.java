@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.simulator.fleet.Host;
-import dev.millrace.testkit.KnownBug;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -69,11 +68,15 @@ class LostInputTest {
     }
 
     @Test
-    @KnownBug(value = "H72", shows = "its last results were lost")
     void evenIfAnEarlierLossWasAcceptedSinceTheStop() {
         Desk desk = withAStoppedInput();
         desk.await(desk.nextNode().acceptLoss());
         assertWaitsOnceResultsAreLost(desk);
+
+        assertThat(desk.status().problems()).anyMatch(problem -> problem.contains("run accept-loss"));
+        desk.await(desk.nextNode().acceptLoss());
+        desk.world.runFor(20_000);
+        assertThat(desk.status().stoppedQueries()).as("after another consent").hasSize(2);
     }
 
     /** The join waits for its slow input, and the other's results are too large to be read ahead as far as the stop. */
