@@ -28,6 +28,9 @@ final class Draft {
     private static final String NAME_WAS_IN_USE =
             "it gives no results from before the DROP of the last query with its name; for those, use a new name";
 
+    private static final String WINDOWS_GIVEN_UP =
+            "the results that it reads were not getting through, so it gives none of the windows that closed after its ends_at";
+
     /** A change, and the statement that asks for it. */
     record Step(Change change, String text) {}
 
@@ -55,6 +58,7 @@ final class Draft {
     private final Registry registry;
     private final BackfillDrafts backfills;
     private final boolean dropsOrphans;
+    private final boolean tellsOfWindowsGivenUp;
     private final LateStarts lateStarts;
     /** How many more definitions belong to a statement that its guard has stopped. */
     private int skipping;
@@ -66,6 +70,7 @@ final class Draft {
     Draft(ClusterView view, Registry registry, long time) {
         catalog = view.catalog();
         dropsOrphans = view.follows(Edition.THIRD);
+        tellsOfWindowsGivenUp = view.follows(Edition.NINTH);
         endings = new Arrears(view, time);
         streams = new StreamDrafts(view, registry, time, steps::add);
         derived = new DerivedDrafts(view, streams, steps::add);
@@ -210,14 +215,18 @@ final class Draft {
             checkUnread(dropped.name(), readers, line, "drop those first, or add CASCADE");
         }
         return new StatementResult(
-                dropped.name().written(),
-                null,
-                endsAt,
-                sinks.noticeOfDrop(
-                        Stream.concat(Stream.of(name), readers.stream()).toList()),
-                cascade ? readers.stream().map(Name::written).toList() : null,
-                null,
-                null);
+                        dropped.name().written(),
+                        null,
+                        endsAt,
+                        sinks.noticeOfDrop(
+                                Stream.concat(Stream.of(name), readers.stream()).toList()),
+                        cascade ? readers.stream().map(Name::written).toList() : null,
+                        null,
+                        null)
+                .withNotice(
+                        live != null && tellsOfWindowsGivenUp && endsAt <= dropped.endsAt() - Arrears.FORGIVEN_MS
+                                ? WINDOWS_GIVEN_UP
+                                : null);
     }
 
     private StatementResult dropStream(Statement.DropStream drop) {
