@@ -14,3 +14,7 @@ when it resumes, and a later subscriber would get another `at` for the same rows
 
 **Why notices are not held back instead.** They could wait until the reader is level with their second, and those past `ends_at` could be left out. That would hide true warnings, and delay them whenever a reader lags. It also needs a bound
 that never falls, and `UnsentWindows.endOf` can fall as a watermark's trail is thinned.
+
+**Looked at again for 0.6.0,** after the outside check met it on seed 907713. No exact fix was found that is smaller than letting a dropped reader run on, which [A32](a32-dropped-reader-gives-up-its-last-windows.md) weighs.
+Holding notices back is exact on a watermark that follows arrival, if `notice_progress` also moves only by whole seconds. On one that follows the data, marks are thinned from an age of about 40 ms, so `ends_at` can fall behind a notice that a subscriber already has.
+Two subscribers would then have the same rows under different times, where now all have the same true notices.

@@ -1,4 +1,6 @@
 """P85 and P86: every row that a query matches counts or is told, and so is every marked window. `s` is the judge."""
+from math import gcd, inf
+
 import serial
 from serial import AT, next_end
 
@@ -13,12 +15,16 @@ def late(s, name):
 def of_a_new_reader(s, name, q, starts_at, ends_at):
     """It gets its input's notices, so its first and last are of whole seconds.
 
-    The first may also sum up the latest earlier ones that reach past its input's progress, which is taken to be under 5 s behind. It need not, since a TUMBLE's open windows lack no row.
+    The input keeps one count for each step in which its windows may close. The first notice also sums up just those earlier steps that reach past where
+    the reader began, which is taken to be under 5 s behind. There need be none, since a TUMBLE's open windows lack no row.
     """
     rows = missed(s, q, 0, next_end(ends_at - 1, 1000)); first = min(next_end(starts_at, 1000), ends_at); passed = s.watermark_at("r", starts_at - 5000)
-    earlier = [at for at, x in serial.notices(rows, ends_at).items() if at <= starts_at and x["to"] > passed]
-    def with_earlier(k): return serial.notices([(max(at, starts_at), a, z) for at, a, z in rows if next_end(at, 1000) > starts_at or next_end(at, 1000) in earlier[k:]], ends_at)
-    return next((want for want in map(with_earlier, range(len(earlier))) if want.get(first) == s.notices[name].get(first)), with_earlier(len(earlier)))
+    step = gcd(1000, s.o["delay"]); reach = {}
+    for at, a, z in rows:
+        if next_end(at, 1000) <= starts_at: reach[at // step] = max(z, reach.get(at // step, z))
+    def begun_at(end): return serial.notices([(max(at, starts_at), a, z) for at, a, z in rows if reach.get(at // step, inf) > end], ends_at)
+    ends = [passed, *sorted({z for z in reach.values() if z > passed})]
+    return next((want for want in map(begun_at, ends) if want.get(first) == s.notices[name].get(first)), begun_at(ends[-1]))
 
 
 def missed(s, q, starts_at, ends_at):
