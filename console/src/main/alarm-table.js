@@ -17,13 +17,13 @@ const lists = new Map();
 /** For each list, what dismisses the warnings that it last drew. */
 const dismissals = new Map();
 
-/** Lists these entries of `alarms.raised`, and then the note. A brief list leaves out what the alarms report. An alarm's own page shows its notices elsewhere. */
-export function drawAlarms(parent, alarms, wanted, { brief, note, isOwn }) {
+/** Lists these entries of `alarms.raised`, and then the note. A brief list leaves out what the alarms report. The page of the alarm that `own` names shows its notices elsewhere. */
+export function drawAlarms(parent, alarms, wanted, { brief, note, own }) {
   if (!lists.has(parent)) {
     lists.set(parent, new SteadyList(parent));
     parent.addEventListener("click", ({ target }) => target.matches(".dismiss") && dismissals.get(parent)());
   }
-  const notices = isOwn ? [] : alarms.notices.recent;
+  const notices = own ? [] : alarms.notices.recent;
   const lost = alarms.raised.lost;
   dismissals.set(parent, () => {
     alarms.notices.dismiss(notices);
@@ -35,13 +35,20 @@ export function drawAlarms(parent, alarms, wanted, { brief, note, isOwn }) {
     ? COLUMNS
     : [...COLUMNS, { title: "Since", number: true }, { title: "Report" }, { title: "Handling" }];
   const rows = entries.map((entry) => cellsOf(entry, alarms.typesOf(entry.alarm)).slice(0, columns.length));
-  const noneBecause = !alarms.isKnown || alarms.doubt ? "Not known yet." : "Nothing is raised.";
+  const behind = alarms.roster.catchingUp.filter((name) => !own || name === own);
+  const nothing = behind.length > 0 ? "No other alarm has raised a key." : "Nothing is raised.";
+  const noneBecause = !alarms.isKnown || alarms.doubt || behind.includes(own) ? "Not known yet." : nothing;
   render(
     parent,
     html(
       "div",
       {},
       alarms.doubt && html("p", { class: "notice" }, `STALE: ${alarms.doubt}`),
+      behind
+        .slice(0, MOST_STOPPED)
+        .map((name) => html("p", { class: "warn" }, `${name} is catching up, so its keys are not listed yet.`)),
+      behind.length > MOST_STOPPED &&
+        html("p", { class: "warn" }, `Nor are those of ${counted(behind.length - MOST_STOPPED, "other alarm")}.`),
       stopped.map(([name, why]) => html("p", { class: "notice" }, `${name} has stopped: ${why}`)),
       lost
         .slice(0, MOST_STOPPED)

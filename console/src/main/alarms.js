@@ -5,6 +5,7 @@ import { describe } from "./definition.js";
 import { Feed } from "./feed.js";
 import { Notices } from "./notices.js";
 import { MOST_KEPT, Raised } from "./raised.js";
+import { Roster } from "./roster.js";
 import { stopwatch } from "./time.js";
 
 /** The least time between readings that only refill the list, and between those for a search. */
@@ -20,6 +21,7 @@ const SAVED_NOTICES = "millrace-notices";
 export class Alarms {
   notices = new Notices(JSON.parse(sessionStorage.getItem(SAVED_NOTICES)));
   raised = this.#newReading();
+  roster = new Roster();
   #cluster;
   #feed = null;
   #version = null;
@@ -30,8 +32,6 @@ export class Alarms {
   /** Each alarm's cursor, and the progress of them all. Null when the next connection must read afresh. */
   #cursors = null;
   #progress = 0;
-  /** The names that the newest connection asked for. */
-  #asked = new Set();
   #types = new Map();
 
   constructor(cluster) {
@@ -50,11 +50,11 @@ export class Alarms {
   }
 
   get isKnown() {
-    return this.#cluster.overview?.alarms === 0 || (this.#feed?.hasBegun ?? false);
+    return this.#cluster.overview?.alarms === 0 || this.roster.areAllBehind || (this.#feed?.hasBegun ?? false);
   }
 
   get doubt() {
-    return this.#feed?.doubt ?? null;
+    return this.roster.areAllBehind ? null : (this.#feed?.doubt ?? null);
   }
 
   /** Whether rows that match may have been let go before the words were given. */
@@ -87,7 +87,7 @@ export class Alarms {
 
   /** Follows the set of alarms that the newest overview tells of. */
   update() {
-    const { alarms, newest_alarm: newest } = this.#cluster.overview;
+    const { alarms, newest_alarm: newest, backfills } = this.#cluster.overview;
     const version = `${alarms} ${newest}`;
     if (version !== this.#version) {
       this.#types.clear();
@@ -100,7 +100,12 @@ export class Alarms {
     } else if (this.raised !== this.#opening) {
       // Orders may come faster than readings end.
       return;
-    } else if (version !== this.#version || this.#lacksRows() || this.#lacksShelves()) {
+    } else if (
+      version !== this.#version ||
+      this.roster.isOutdatedBy(backfills) ||
+      this.#lacksRows() ||
+      this.#lacksShelves()
+    ) {
       this.#cursors = null;
       this.#feed.reconnect();
     }
@@ -111,11 +116,11 @@ export class Alarms {
     this.#feed?.close();
     this.#feed = null;
     this.#cursors = null;
+    this.roster = new Roster();
   }
 
   async cursors(signal) {
     if (this.#cursors?.size > 0 && this.raised === this.#opening) {
-      this.#asked = new Set(this.#cursors.keys());
       return this.notices.resume(
         [...this.#cursors].map(([name, after]) => ({ name, after: Math.max(after, this.#progress) })),
       );
@@ -126,14 +131,18 @@ export class Alarms {
     this.#cursors = new Map();
     this.#progress = 0;
     this.#sinceRead = stopwatch();
-    this.#asked = new Set((await ask("SHOW ALARMS", signal)).map(({ name }) => name));
-    return this.notices.resume([...this.#asked].map((name) => ({ name, raised: true })));
+    this.roster = new Roster(await ask("SHOW ALARMS", signal), this.#cluster.overview.backfills);
+    if (this.roster.areAllBehind) {
+      this.raised = this.#opening;
+      await new Promise((resolve) => signal.addEventListener("abort", resolve));
+    }
+    return this.notices.resume([...this.roster.followed].map((name) => ({ name, raised: true })));
   }
 
   /** A new reading replaces the old only once it is whole, which the first progress shows. */
   take(received) {
-    this.notices.take(received, (name) => this.#asAsked(name));
-    const line = { ...received, query: this.#asAsked(received.query) };
+    this.notices.take(received, (name) => this.roster.asListed(name));
+    const line = { ...received, query: this.roster.asListed(received.query) };
     this.#opening.take(line);
     if (line.lost) {
       // As a notice, it outlasts the next reading.
@@ -156,11 +165,6 @@ export class Alarms {
       this.notices.rewind();
     }
     return false;
-  }
-
-  /** A line spells a name as its CREATE did. A listing has it in lower case, if a quoted name has that spelling. */
-  #asAsked(name) {
-    return this.#asked.has(name) ? name : name?.toLowerCase();
   }
 
   #newReading(earlier) {

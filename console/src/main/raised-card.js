@@ -42,7 +42,7 @@ export class RaisedCard {
       const entries = raised.matching([]).filter(isListed);
       const count = raised.counts.get(this.#name) ?? 0;
       const note = count > entries.length && `These are ${whole(entries.length)} of ${counted(count, "raised key")}.`;
-      drawAlarms(byId("own-raised"), this.#alarms, this.#keys.take(entries), { note, isOwn: true });
+      drawAlarms(byId("own-raised"), this.#alarms, this.#keys.take(entries), { note, own: this.#name });
     }
   }
 }

@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  * @param stops by the key of each name whose query has stopped, or else whose replacement has
  * @param beforeMoves the first registration of each of the queries that has moved, by its present id
  * @param forkedIds of the queries that have left their founding shards
+ * @param backfillingIds of those of them whose backfill has yet to end
  * @param shadowed the queries' names of which {@link Catalog#isShadowed} is true
  * @param alteredRetentions the ids of the streams whose retention may not be the one that they were created with
  */
@@ -45,6 +46,7 @@ record Inventory(
         Map<String, QueryStop> stops,
         Map<Long, QueryInfo> beforeMoves,
         Set<Long> forkedIds,
+        Set<Long> backfillingIds,
         Set<Name> shadowed,
         Set<Integer> alteredRetentions,
         List<ListedSink> sinks,
@@ -91,6 +93,10 @@ record Inventory(
                 stops,
                 beforeMoves,
                 forkedIds,
+                byFirstId.values().stream()
+                        .filter(query -> view.backfills().of(query.shard()) != null)
+                        .map(QueryInfo::id)
+                        .collect(Collectors.toSet()),
                 shadowed,
                 streams.keySet().stream().filter(view.retentions()::wasAltered).collect(Collectors.toSet()),
                 ListedSink.allIn(view),

@@ -19,6 +19,7 @@ import dev.millrace.records.Name;
 import dev.millrace.records.Schema;
 import dev.millrace.sql.Inquiry;
 import dev.millrace.sql.plan.QueryPlan;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -28,6 +29,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The answers to SHOW and DESCRIBE. */
 final class Listings {
@@ -37,10 +39,10 @@ final class Listings {
         return switch (show.kind()) {
             case STREAM -> streams(chosen(withKey(false, inventory), StreamInfo::name, show), inventory);
             case TABLE -> tables(chosen(withKey(true, inventory), StreamInfo::name, show));
-            case QUERY -> queries(chosen(inventory.queries(), QueryInfo::name, show), inventory);
+            case QUERY -> queries(chosen(inventory.queries(), QueryInfo::name, show), inventory, false);
             case OWNER -> owners(show, inventory.owners());
             case SINK -> ListedSink.listingOf(chosen(inventory.sinks(), ListedSink::name, show));
-            case ALARM -> queries(chosen(alarms(inventory), QueryInfo::name, show), inventory);
+            case ALARM -> queries(chosen(alarms(inventory), QueryInfo::name, show), inventory, true);
         };
     }
 
@@ -139,7 +141,7 @@ final class Listings {
         return listing.build();
     }
 
-    private static Listing queries(List<QueryInfo> queries, Inventory inventory) {
+    private static Listing queries(List<QueryInfo> queries, Inventory inventory, boolean areAlarms) {
         Listing.Builder listing = new Listing.Builder()
                 .columns(VARCHAR, "name", "stream", "kind")
                 .columns(BIGINT, "slide_ms", "size_ms", "retention_ms")
@@ -147,25 +149,32 @@ final class Listings {
                 .columns(BOOLEAN, "heavy", "replacing")
                 .columns(TIMESTAMP, "results_after", "stopped_at")
                 .columns(VARCHAR, "stop_reason", "owner");
+        if (areAlarms) {
+            listing.columns(BOOLEAN, "backfilling");
+        }
         for (QueryInfo query : queries) {
             QueryPlan.Windowed windowed = query.registration().plan() instanceof QueryPlan.Windowed plan ? plan : null;
             QueryStop stop = inventory.stops().get(query.name().key());
-            listing.add(
-                    inventory.shadowed().contains(query.name())
-                            ? query.name().key()
-                            : query.name().written(),
-                    inventory.sourceOf(query.registration()),
-                    kindOf(query.registration(), windowed != null),
-                    windowed == null ? null : windowed.slideMs(),
-                    windowed == null ? null : windowed.sizeMs(),
-                    query.retentionMs(),
-                    query.startsAt(),
-                    inventory.forkedIds().contains(query.id()),
-                    query.isUnderstudy(),
-                    inventory.resultsAfter(query),
-                    stop == null ? null : stop.at(),
-                    stop == null ? null : stop.message(),
-                    inventory.owners().of(query.name().key()));
+            @Nullable
+            Object[] row = {
+                inventory.shadowed().contains(query.name())
+                        ? query.name().key()
+                        : query.name().written(),
+                inventory.sourceOf(query.registration()),
+                kindOf(query.registration(), windowed != null),
+                windowed == null ? null : windowed.slideMs(),
+                windowed == null ? null : windowed.sizeMs(),
+                query.retentionMs(),
+                query.startsAt(),
+                inventory.forkedIds().contains(query.id()),
+                query.isUnderstudy(),
+                inventory.resultsAfter(query),
+                stop == null ? null : stop.at(),
+                stop == null ? null : stop.message(),
+                inventory.owners().of(query.name().key()),
+                inventory.backfillingIds().contains(query.id())
+            };
+            listing.add(areAlarms ? row : Arrays.copyOf(row, row.length - 1));
         }
         return listing.build();
     }
