@@ -53,7 +53,12 @@ public interface Cohorts {
      * @param areOlder whether those subqueries are from before the cluster's present level, {@link #EIGHTH}
      * @param subqueryRetentionMs a replacement with a longer retention goes on with subqueries that have this one
      */
-    record Inputs(Name stream, Map<String, Schema> schemas, Set<String> subqueryColumns, boolean areOlder, long subqueryRetentionMs) {}
+    record Inputs(
+            Name stream,
+            Map<String, Schema> schemas,
+            Set<String> subqueryColumns,
+            boolean areOlder,
+            long subqueryRetentionMs) {}
 
     /** Whether a cascade from any of these streams, tables or queries would take the running query. They are given by their keys. */
     default boolean restsOnAny(Name query, Set<String> keys) {

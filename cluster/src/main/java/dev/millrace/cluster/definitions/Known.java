@@ -233,8 +233,10 @@ final class Known implements Cohorts {
         Name stream = key == null ? derivedStreamOf(newest) : new Name(key, true);
         List<QueryInfo> subqueries = subqueriesUnder(newest.registration().streamId());
         boolean areOlder = level >= EIGHTH
-                && subqueries.stream().anyMatch(subquery -> subquery.registration().startsAt() < eighthBeganAt);
-        long retentionMs = lengthensRetentions && !subqueries.isEmpty() ? subqueries.get(0).retentionMs() : Long.MAX_VALUE;
+                && subqueries.stream()
+                        .anyMatch(subquery -> subquery.registration().startsAt() < eighthBeganAt);
+        long retentionMs =
+                lengthensRetentions && !subqueries.isEmpty() ? subqueries.get(0).retentionMs() : Long.MAX_VALUE;
         return stream == null ? null : new Inputs(stream, schemas, names, areOlder, retentionMs);
     }
 

@@ -126,7 +126,8 @@ final class LongerRetentionTest {
 
         assertThatThrownBy(() -> desk.follow(new Cursor("q", 0L))).hasMessageContaining("were deleted");
         assertThat(windowsAfter("q", keptAfter("q"))).map(Desk::valuesOf).containsExactly(List.of(6L));
-        assertThatThrownBy(() -> desk.follow(new Cursor("other", keptAfter("q")))).hasMessageContaining("were deleted");
+        assertThatThrownBy(() -> desk.follow(new Cursor("other", keptAfter("q"))))
+                .hasMessageContaining("were deleted");
     }
 
     @Test

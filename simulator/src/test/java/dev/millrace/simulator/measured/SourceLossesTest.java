@@ -11,7 +11,6 @@ import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.fleet.Shape;
-import dev.millrace.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -257,7 +256,6 @@ final class SourceLossesTest {
     }
 
     @Test
-    @KnownBug(value = "A42", shows = "the replacement's notices")
     void evenOnceTheReplacedDefinitionIsForgotten() {
         Desk desk = withAJoinThatLacksAChange("accepted_at");
         replace(desk, JOINING.formatted("accepted_at", 1));
@@ -272,6 +270,36 @@ final class SourceLossesTest {
         assertThat(desk.notices(new Cursor("q", null)))
                 .as("the replacement's notices")
                 .anyMatch(Notice::onward);
+
+        desk.restartFromCheckpoints();
+        assertThat(desk.notices(new Cursor("q", null))).as("after a restart").anyMatch(Notice::onward);
+        desk.sql("DROP QUERY q; CREATE" + JOINING.formatted("accepted_at", 2));
+        assertThat(desk.notices(new Cursor("q", null))).as("after a DROP").noneMatch(Notice::onward);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            s | s                     | s WHERE kw > 0
+            t | s JOIN t USING (kw)   | s WHERE kw > 0
+            """)
+    void anAlarmKeepsItsWarningOnceItsInputsReplacedDefinitionHasExpired(String source, String before, String after) {
+        String brief = " WITH (retention = '5 seconds') ";
+        String input = " QUERY q" + brief + "AS SELECT kw FROM ";
+        Desk desk = new Desk(
+                "CREATE STREAM s (ts TIMESTAMP, kw BIGINT); CREATE TABLE t (kw BIGINT PRIMARY KEY, v INT); CREATE"
+                        + input + before + "; CREATE ALARM high" + brief + "ON q PER kw RAISE WHEN kw > 5");
+        desk.world.runFor(3_000);
+        report(desk, source, desk.now());
+        replace(desk, input + after);
+        assertThat(desk.world.runUntil(
+                        () -> desk.view(0).catalog().findLives("q").size() == 1, 300_000))
+                .isTrue();
+        desk.sql("CREATE ALARM later ON (SELECT kw FROM q UNION ALL SELECT kw FROM q) PER kw RAISE WHEN kw > 5");
+        desk.world.runFor(2_000);
+
+        assertThat(desk.raised("high", "later"))
+                .map(raised -> raised.keys().gap())
+                .containsExactly(true, false);
     }
 
     private static Desk withAJoinThatLacksAChange(String time) {

@@ -51,7 +51,8 @@ import org.jspecify.annotations.Nullable;
 public final class RequestPlanner {
     /** Plans one statement on these streams and by that level's rules, with its subqueries' columns so respelt. */
     private interface Planner {
-        Statement.CreateQuery plan(Streams streams, int level, UnaryOperator<String> spelling, long mostSubqueryRetentionMs);
+        Statement.CreateQuery plan(
+                Streams streams, int level, UnaryOperator<String> spelling, long mostSubqueryRetentionMs);
     }
 
     private final Streams streams;
@@ -341,7 +342,7 @@ public final class RequestPlanner {
                     hasDistinctStar(statement) ? streams : streams.with(running.schemas()),
                     level,
                     name -> respelt(name, running.subqueryColumns(), query),
- running.subqueryRetentionMs());
+                    running.subqueryRetentionMs());
             return asBefore.stream().key().equals(running.stream().key())
                             && asBefore.columnNames().equals(query.columnNames())
                     ? asBefore.withoutSubqueries()

@@ -118,8 +118,8 @@ final class RetentionCheck {
     }
 
     private boolean mayHaveLost(QueryInfo life, Bookmark bookmark) {
-        long expired =
-                Math.min(view.resultRetentions().expiredThrough(life), view.cut().time());
+        long expired = Math.min(
+                view.resultRetentions().expiredThrough(life), view.cut().time());
         return bookmark.place() < Math.min(Math.max(expired, view.purges().through(life.id())), life.endsAt());
     }
 

@@ -55,8 +55,8 @@ public record LostResults(Spans spans) {
     private List<Spans.Span> partsOf(QueryInfo query, ShardId shard, ClusterView view) {
         Fork fork = view.shardMap().fork(shard);
         long givenAfter = Math.max(query.givesAfter(), fork == null ? 0 : fork.edge());
-        long goneThrough =
-                Math.max(view.resultRetentions().expiredThrough(query), view.purges().through(query.id()));
+        long goneThrough = Math.max(
+                view.resultRetentions().expiredThrough(query), view.purges().through(query.id()));
         long from = Math.max(givenAfter, goneThrough);
         long to = view.shardMap().foldsUntil(shard, query);
         return spans.spans().stream()

@@ -1,6 +1,5 @@
 package dev.millrace.cluster.results;
 
-import dev.millrace.cluster.view.ResultRetentions;
 import dev.millrace.cluster.results.Manifest.Segment;
 import dev.millrace.cluster.results.SegmentFile.DamagedException;
 import dev.millrace.cluster.runtime.Disk;
@@ -8,6 +7,7 @@ import dev.millrace.cluster.runtime.DiskAccount;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.ticks.AskLastWindows;
+import dev.millrace.cluster.view.ResultRetentions;
 import dev.millrace.cluster.view.RunningTime;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.ResultBlock;
@@ -261,7 +261,8 @@ final class ResultArchive {
      * @param readThroughs see {@link Unread#readThroughs}
      * @param lengthenedMs see {@link ResultRetentions#lengthenedMs}
      */
-    void expire(long now, long cutTime, RunningTime running, Map<Long, Long> readThroughs, Map<Long, Long> lengthenedMs) {
+    void expire(
+            long now, long cutTime, RunningTime running, Map<Long, Long> readThroughs, Map<Long, Long> lengthenedMs) {
         Map<Long, LastWindows> known = overdue;
         overdue = new TreeMap<>();
         for (Segment segment : List.copyOf(segments)) {

@@ -68,7 +68,8 @@ public final class StoreReads {
                 .collect(Collectors.toSet());
         // A twin's retention changes as its query's readers come and go.
         boolean mayHaveChanged = Arrays.stream(request.queryIds())
-                .anyMatch(id -> Twin.isTwin(id) || view.resultRetentions().lengthenedMs().containsKey(id));
+                .anyMatch(id -> Twin.isTwin(id)
+                        || view.resultRetentions().lengthenedMs().containsKey(id));
         store.useDisk(() -> archive.answer(request, classMs -> mayHaveChanged || classesMs.contains(classMs)), then);
     }
 

@@ -55,6 +55,7 @@ public final class Catalog {
     private final Map<Long, Expiry> expiriesById = new HashMap<>();
     private final ForgottenLives forgotten = new ForgottenLives();
     private final LastEnds lastEnds = new LastEnds();
+    private final ExpiredJoins expiredJoins = new ExpiredJoins();
     private final ExpiredLives expired = new ExpiredLives(life -> forgotten.add(life, lastEnds.forget(life.id())));
     private RunningTime running = RunningTime.UNBROKEN;
 
@@ -322,6 +323,10 @@ public final class Catalog {
         return lastEnds;
     }
 
+    ExpiredJoins expiredJoins() {
+        return expiredJoins;
+    }
+
     ForgottenLives forgotten() {
         return forgotten;
     }
@@ -504,11 +509,11 @@ public final class Catalog {
                 .toArray();
     }
 
-    void expire(long[] queryIds) {
+    void expire(long[] queryIds, boolean keepsJoins) {
         for (long id : queryIds) {
             QueryInfo query = queries.get(id);
             if (query != null) {
-                expire(query);
+                expire(query, keepsJoins);
             }
         }
     }
@@ -523,7 +528,7 @@ public final class Catalog {
     }
 
     /** A registration that moved stays as long as its heir, so that a reader can learn what was deleted. */
-    private void expire(QueryInfo query) {
+    private void expire(QueryInfo query, boolean keepsJoins) {
         remove(query.id());
         if (query.isUnderstudy()) {
             lastEnds.forget(query.id());
@@ -534,6 +539,9 @@ public final class Catalog {
             if (life.startsAt() == query.startsAt() && life.id() <= query.id()) {
                 remove(life.id());
                 expired.add(life);
+                if (keepsJoins) {
+                    expiredJoins.add(life);
+                }
             } else {
                 lives.add(life);
             }

@@ -115,7 +115,8 @@ public sealed interface Change
                 Change.RowsWhole,
                 Change.RowsRejected,
                 Change.LossWitnessed,
-                Change.RetentionLengthened {
+                Change.RetentionLengthened,
+                Change.JoinsExpired {
     /** Up to the tick with this time, the log is judged by the edition before. In a new cluster that is the first tick. */
     interface NewRules {
         Edition edition();
@@ -161,6 +162,9 @@ public sealed interface Change
 
     /** Dropped queries that are past their retention and the cut. A name's lives come in order, and any may have expired already. */
     record QueriesExpired(long[] queryIds) implements Change {}
+
+    /** Only in snapshots, from {@link Edition#NINTH}. */
+    record JoinsExpired(List<ExpiredJoins.OfName> all) implements Change {}
 
     /** Only in snapshots: what is left of the queries that the catalog has forgotten. */
     record LivesForgotten(List<String> nameKeys, long[] ends, long othersThrough) implements Change {}

@@ -98,12 +98,17 @@ final class DefinitionPart implements ViewPart {
                 }
             }
         });
-        changes.on(Change.QueriesExpired.class, expired -> catalog.expire(expired.queryIds()));
+        changes.on(Change.QueriesExpired.class, expired -> catalog.expire(expired.queryIds(), keepsExpiredJoins()));
+        changes.on(Change.JoinsExpired.class, joins -> catalog.expiredJoins().restore(joins));
         changes.on(Change.LivesForgotten.class, forgotten -> catalog.forgotten().restore(forgotten));
         changes.on(Change.ResultsPurged.class, purged -> purges.add(purged));
         changes.on(Change.PurgedEnds.class, purged -> purges.add(purged));
         changes.on(Change.LastWindowsFound.class, found -> catalog.lastEnds().add(found));
         changes.on(Change.TimeUncounted.class, uncounted -> catalog.leaveUncounted(uncounted.skip()));
+    }
+
+    private boolean keepsExpiredJoins() {
+        return view.follows(Edition.NINTH);
     }
 
     private QueryInfo known(long queryId) {
@@ -114,7 +119,7 @@ final class DefinitionPart implements ViewPart {
     void forgetBefore(Change.Cut cut) {
         catalog.forgetTablesDroppedBy(view.backfills()::cutOfStream);
         if (!view.follows(Edition.SECOND)) {
-            catalog.expire(catalog.dueToExpireBy(cut.time(), query -> false, Integer.MAX_VALUE));
+            catalog.expire(catalog.dueToExpireBy(cut.time(), query -> false, Integer.MAX_VALUE), false);
         }
     }
 
@@ -148,6 +153,9 @@ final class DefinitionPart implements ViewPart {
 
     private void addWhatNeedsQueries(List<Change> changes) {
         changes.add(catalog.expiredSnapshot());
+        if (keepsExpiredJoins()) {
+            changes.add(catalog.expiredJoins().snapshot());
+        }
         changes.addAll(catalog.stops());
         changes.addAll(catalog.readerEnds());
         changes.addAll(catalog.lastEnds().toChanges());

@@ -100,8 +100,23 @@ public record QueryInfo(
                 name, registration, columnNames, sizeMs, retentionMs, startsAt, givesAfter, time, ending, measured);
     }
 
+    public QueryInfo completeFrom(long start) {
+        return new QueryInfo(
+                name,
+                registration.completeFrom(start),
+                columnNames,
+                sizeMs,
+                retentionMs,
+                startsAt,
+                givesAfter,
+                endsAt,
+                ending,
+                measured);
+    }
+
     public QueryInfo withRetention(long ms) {
-        return new QueryInfo(name, registration, columnNames, sizeMs, ms, startsAt, givesAfter, endsAt, ending, measured);
+        return new QueryInfo(
+                name, registration, columnNames, sizeMs, ms, startsAt, givesAfter, endsAt, ending, measured);
     }
 
     /** The same query in another shard, seeing records from this time on. */

@@ -50,7 +50,8 @@ public final class SourceLosses implements ViewPart {
         Spread spread = new Spread(
                 view,
                 query -> latest.stream()
-                        .filter(loss -> SourceReaders.wouldHaveRead(query, loss, view.catalog(), plans))
+                        .filter(loss -> SourceReaders.wouldHaveRead(query, loss, view.catalog(), plans)
+                                || SourceReaders.expiredInputThatMissed(query, loss, view) != null)
                         .findFirst()
                         .map(Change.SourceLost::span)
                         .orElse(null));

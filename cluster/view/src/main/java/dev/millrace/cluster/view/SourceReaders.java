@@ -1,6 +1,7 @@
 package dev.millrace.cluster.view;
 
 import dev.millrace.engine.time.Gap;
+import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,16 @@ public final class SourceReaders {
         }
         long firstId = Lives.firstDefinitionOf(query, catalog).id();
         QueryInfo missed = null;
+        ExpiredJoins.OfName expired = catalog.expiredJoins().of(query.name());
+        List<QueryInfo> kept = catalog.lives(query.name());
+        if (expired != null
+                && expired.lastId() < query.id()
+                && !kept.isEmpty()
+                && firstId <= kept.get(0).id()) {
+            ExpiredJoins.Join join = expired.of(catalog.stream(loss.streamId()).name());
+            missed = join != null && overlap(join.unbroken(), loss.span()) ? asEarlier(query) : null;
+            firstId = expired.lastId() + 1;
+        }
         for (QueryInfo life : catalog.rememberedLives(query.name())) {
             if (life.id() < firstId || life.id() >= query.id()) {
                 continue;
@@ -60,6 +71,48 @@ public final class SourceReaders {
             }
         }
         return missed;
+    }
+
+    /** What stands for an input's definitions that this reader read, if those lacked the rows and have expired. */
+    static @Nullable QueryInfo expiredInputThatMissed(QueryInfo reader, Change.SourceLost loss, ClusterView view) {
+        DerivedStream results = view.derived().get(reader.registration().streamId());
+        Catalog catalog = view.catalog();
+        for (int input = 0; results != null && input < results.lives().length; input++) {
+            long firstStart = results.lives()[input];
+            QueryInfo heir =
+                    results.registrations(input, catalog).stream().findFirst().orElse(null);
+            if (heir == null
+                    || heir.startsAt() == firstStart
+                    || loss.span().to() <= firstStart
+                    || beganAfter(reader, heir.givesAfter(), catalog)) {
+                continue;
+            }
+
+            // A query that is read can be replaced only by one on the same stream.
+            ExpiredJoins.OfName expired = catalog.expiredJoins().of(heir.name());
+            StreamInfo source = catalog.stream(loss.streamId());
+            ExpiredJoins.Join join = expired == null || !source.schema().isTable() ? null : expired.of(source.name());
+            if (heir.registration().streamId() == source.id()
+                    ? !catalog.isReader(heir) && loss.span().from() < heir.startsAt()
+                    : join != null && overlap(join.ever(), loss.span())) {
+                return asEarlier(heir);
+            }
+        }
+        return null;
+    }
+
+    private static boolean beganAfter(QueryInfo query, long time, Catalog catalog) {
+        QueryInfo first = Lives.firstDefinitionOf(query, catalog);
+        return !first.isReplacement() && first.startsAt() > time;
+    }
+
+    /** A replacement is on the clock of the definitions before it, so it can stand for them. */
+    private static QueryInfo asEarlier(QueryInfo heir) {
+        return heir.completeFrom(0);
+    }
+
+    private static boolean overlap(@Nullable Gap ran, Gap lost) {
+        return ran != null && ran.from() < lost.to() && lost.from() < ran.to();
     }
 
     /** The table may be dropped by now. */
@@ -77,6 +130,12 @@ public final class SourceReaders {
         QueryInfo missing = lifeThatMissed(query, loss, view.catalog(), plans);
         if (missing != null) {
             return view.shortfalls().stampsOf(missing, lost);
+        }
+        QueryInfo input = expiredInputThatMissed(query, loss, view);
+        if (input != null) {
+            Gap stamps = view.shortfalls().stampsOf(input, lost);
+            return new Gap(
+                    stamps.from(), Spread.reachThrough(input.registration().wholePlan(), stamps.to()));
         }
         return query.registration().streamId() == loss.streamId()
                         && view.catalog().isReader(query)

@@ -1,12 +1,12 @@
 package dev.millrace.cluster.sequencer.statements;
 
-import dev.millrace.cluster.view.Lives;
 import dev.millrace.cluster.sequencer.statements.Draft.Step;
 import dev.millrace.cluster.sequencer.statements.Draft.Written;
 import dev.millrace.cluster.view.Catalog;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Definition;
+import dev.millrace.cluster.view.Lives;
 import dev.millrace.cluster.view.Measured;
 import dev.millrace.cluster.view.MissedRows;
 import dev.millrace.cluster.view.QueryInfo;
@@ -123,7 +123,9 @@ final class QueryDrafts {
                     ErrorCode.BAD_SQL, create.line(), what + " is created twice at once; send this in a later request");
         }
         QueryInfo query = define(create, past, streamOf(create), existing);
-        if (existing != null && create.replaces() && touched.containsKey(create.name().key())) {
+        if (existing != null
+                && create.replaces()
+                && touched.containsKey(create.name().key())) {
             lengthen(existing.life().definition(), create.retentionMs());
         }
         if (++liveCount > Limits.QUERIES) {
@@ -313,7 +315,8 @@ final class QueryDrafts {
             return existing.newestDefinition().definition();
         }
         Replacement replacement = new Replacement(existing.life().definition(), create, stream);
-        String unkept = replacement.obstacleToState(view.follows(Edition.THIRD), view.resultRetentions().canBeLengthened());
+        String unkept = replacement.obstacleToState(
+                view.follows(Edition.THIRD), view.resultRetentions().canBeLengthened());
         if (unkept != null) {
             throw Draft.refusal(ErrorCode.BAD_SQL, create.line(), unkept);
         } else if (replacement.isOfAlarm()) {
