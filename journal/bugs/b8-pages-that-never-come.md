@@ -25,7 +25,7 @@ Wherever the sink cannot tell whether a key is held, it does not resolve it. An 
 A retry used to keep its dates for ever, so after an outage of 5 minutes its raises arrived already ended. It is now cut again once it is a minute old.
 
 **The option** is stored after the address, in the target's `url`. That record is nested in several stored ones, so another component would have needed a new case of each.
-It is refused below level 9. Seed 1000246 showed a node refusing it that had just restarted, since a refusal was not made again when a fresh view had another level. It now is.
+It is refused below level 9. Seed 1000246 showed a node with a failing disk that refused it by the level of its empty view. Such a refusal now needs a fresh view.
 
 **A stopped alarm** has no raised keys to read. `Vigil` repeats the notice every 30 s, with all that the node has fired and all that Alertmanager lists under the sink's seal. If Alertmanager restarts and the sink also changes its node, only the notice is left.
 A key that had cleared but was still held at the stop goes on firing too.

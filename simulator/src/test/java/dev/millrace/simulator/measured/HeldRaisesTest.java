@@ -121,11 +121,13 @@ class HeldRaisesTest {
     }
 
     @Test
-    void aNodeThatHasJustRestartedAsksForNoUpgrade() {
+    void anEmptyNodeThatIsCutOffAsksForNoUpgrade() {
         desk = deskOf(3);
         Host host = desk.fleet.hosts().get(1);
         NodeApi former = host.node();
         host.machine().kill();
+        host.machine().disk().wipe();
+        desk.world.network().isolate(host.address());
         desk.world.runUntil(() -> host.node() != null && !Objects.equals(host.node(), former), 10_000);
         var reply = Objects.requireNonNull(host.node())
                 .sql(PAGE.replace("format", "min_firing = '1 minute', format"), null);
