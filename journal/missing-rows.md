@@ -55,3 +55,6 @@ gives the changes to the millisecond. A refusal passes only where the reference 
 
 In the row of 30s, an alarm with no hold counts as wrong for times that are up to 200 ms late. The test found one fault in the first fix: `COUNT(*) = 0 FOR 4 SECONDS` over a
 union of two slides raised a second early, or for a key that had missed too few windows. That is now refused.
+
+The first fix also refused too much. It took every `LEFT JOIN` of a longer slide for uneven, though its left side has a row in each window. Now only a hold that needs
+the right side is refused. `COALESCE` was added to the test after the run on 362e340d.

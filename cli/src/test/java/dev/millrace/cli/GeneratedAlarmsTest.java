@@ -56,14 +56,17 @@ final class GeneratedAlarmsTest {
             return PlainAlarm.onSilence(random);
         }
         boolean addsUp = input.slideMs().applyAsLong(0) > 0 && input.value().equals("v") && random.nextInt(3) == 0;
-        return PlainAlarm.onValue(addsUp ? "MIN(v)" : input.value(), random);
+        String value = addsUp ? "MIN(v)" : input.value();
+        return PlainAlarm.onValue(value, value.startsWith("M") && random.nextBoolean(), random);
     }
 
     private List<String> faultsOf(CommandsTest.Outcome outcome, AlarmInput input, PlainAlarm alarm) {
-        boolean canClear = IntStream.range(0, 40)
-                .mapToObj(quarters -> new Row(0, 0, quarters / 4.0))
-                .anyMatch(row -> passes(row, input) && alarm.clear().isMetBy(row));
+        boolean canClear = alarm.clear().whenEmpty()
+                || IntStream.range(0, 40)
+                        .mapToObj(quarters -> new Row(0, 0, quarters / 4.0))
+                        .anyMatch(row -> passes(row, input) && alarm.clear().isMetBy(row));
         boolean needsEveryWindow = alarm.raise().whenEmpty()
+                || alarm.clear().whenEmpty()
                 || alarm.raise().holdMs() + alarm.clear().holdMs() > 0;
         if (outcome.code() != 0) {
             boolean isDue = (!canClear && outcome.err().contains("could never clear"))
@@ -90,6 +93,7 @@ final class GeneratedAlarmsTest {
     /** Whether a key that HAVING had let through when it was raised would first have cleared sooner without it. */
     private static boolean isKeptRaised(List<String> changes, List<String> withoutHaving, PlainAlarm alarm) {
         return !alarm.raise().whenEmpty()
+                && !alarm.clear().whenEmpty()
                 && !changes.isEmpty()
                 && withoutHaving.size() > 1
                 && alarm.clear().holdMs() == 0

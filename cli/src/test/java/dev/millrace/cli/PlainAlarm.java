@@ -12,10 +12,12 @@ import org.jspecify.annotations.Nullable;
 record PlainAlarm(Trigger raise, Trigger clear, boolean isClearWritten) {
     record Row(long time, int key, @Nullable Double value) {}
 
-    /** With no test, it counts rows, and is met by a window that has one or by one that has none. */
+    /** With no test, it counts rows. With one, {@code whenEmpty} is also its verdict on NULL. */
     record Trigger(String condition, @Nullable DoublePredicate test, boolean whenEmpty, long holdMs) {
         boolean isMetBy(@Nullable Row row) {
-            return test == null ? whenEmpty == (row == null) : row != null && row.value != null && test.test(row.value);
+            return test == null
+                    ? whenEmpty == (row == null)
+                    : row == null || row.value == null ? whenEmpty : test.test(row.value);
         }
 
         String sql() {
@@ -23,14 +25,16 @@ record PlainAlarm(Trigger raise, Trigger clear, boolean isClearWritten) {
         }
     }
 
-    /** @param value how the conditions name it */
-    static PlainAlarm onValue(String value, Random random) {
+    /** The conditions have this expression for the value, and may take a NULL for 0. */
+    static PlainAlarm onValue(String written, boolean takesNullForZero, Random random) {
+        String value = takesNullForZero ? "COALESCE(" + written + ", 0)" : written;
         int sign = random.nextBoolean() ? 1 : -1;
         int bound = 3 + random.nextInt(4);
         DoublePredicate raises = v -> sign * v > sign * bound;
-        Trigger raise = new Trigger(value + (sign > 0 ? " > " : " < ") + bound, raises, false, holdMs(random));
+        Trigger raise = new Trigger(
+                value + (sign > 0 ? " > " : " < ") + bound, raises, takesNullForZero && sign < 0, holdMs(random));
         if (random.nextBoolean()) {
-            return new PlainAlarm(raise, new Trigger("", raises.negate(), false, 0), false);
+            return new PlainAlarm(raise, new Trigger("", raises.negate(), takesNullForZero && sign > 0, 0), false);
         }
         int calm = bound - sign;
         return new PlainAlarm(
@@ -38,7 +42,7 @@ record PlainAlarm(Trigger raise, Trigger clear, boolean isClearWritten) {
                 new Trigger(
                         value + (sign > 0 ? " <= " : " >= ") + calm,
                         v -> sign * v <= sign * calm,
-                        false,
+                        takesNullForZero && sign > 0,
                         holdMs(random)),
                 true);
     }

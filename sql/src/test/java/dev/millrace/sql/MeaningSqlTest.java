@@ -58,6 +58,9 @@ final class MeaningSqlTest {
             QUERY x AS SELECT a.k FROM hour a JOIN hour b ON a.window_end = b.window_end AND a.h <= b.h GROUP BY a.window_end, a.k HAVING COUNT(*) <= 3 | accepted |
             ALARM x ON quarter JOIN hour USING (window_end, k) PER k RAISE WHEN q > h FOR 1 HOUR | told | one slide
             ALARM x ON quarter LEFT JOIN hour USING (window_end, k) PER k RAISE WHEN q > h FOR 1 HOUR | refused | one slide
+            ALARM x ON quarter LEFT JOIN hour USING (window_end, k) PER k RAISE WHEN q > COALESCE(h, 5) FOR 1 HOUR | told | one slide
+            ALARM x ON quarter LEFT JOIN hour USING (window_end, k) PER k RAISE WHEN MAX(h) > 5 FOR 1 HOUR | refused | one slide
+            ALARM x ON quarter LEFT JOIN hour USING (window_end, k) PER k RAISE WHEN COUNT(*) = 0 | told | one slide
             ALARM x ON hour JOIN shifted USING (window_end, k) PER k RAISE WHEN h > 1 | refused | never end together
             ALARM x ON TUMBLE(hour, window_end, INTERVAL '1' MINUTE) PER k RAISE WHEN MAX(h) > 1 FOR 2 HOURS | refused | one slide
             ALARM x ON TUMBLE(hour, window_end, INTERVAL '1' MINUTE) RAISE WHEN COUNT(*) = 0 FOR 2 HOURS | told | from its first record

@@ -10,6 +10,7 @@ import dev.millrace.sql.plan.AlarmRule;
 import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.sql.plan.Rhythm;
 import java.util.Comparator;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,7 @@ public final class RowAlarm extends ConditionAlarm {
     private final Readings buffer;
     private final WindowGrid grid;
     private final Stretches marks;
+    private final LongPredicate sumsUpPartial;
     private final CloseTimes closeTimes;
     private final DecidingRows decidingRows;
     private final @Nullable KeyFilter filter;
@@ -50,6 +52,8 @@ public final class RowAlarm extends ConditionAlarm {
         this.limits = limits;
         grid = WindowGrid.of(plan);
         marks = log.marksOf(query);
+        long queryId = query.id();
+        sumsUpPartial = end -> log.missed().skipsPartialWindow(queryId, end);
         closeTimes = log.closeTimes();
         decidingRows = new DecidingRows(rule, judge);
     }
@@ -69,10 +73,10 @@ public final class RowAlarm extends ConditionAlarm {
         return false;
     }
 
-    /** A record is whole in any window, but a row that sums one up may not be. */
+    /** A record is whole in any window, but a row that sums up a partial one is not. */
     @Override
     public boolean readsPartial(long end) {
-        return isStamped();
+        return isStamped() || !sumsUpPartial.test(end);
     }
 
     /** Each key's rows come in the order of their times. */

@@ -68,6 +68,17 @@ final class RowAlarmsTest {
         assertThat(changes(desk)).containsExactly(raised(1, since, 5_000, 7));
     }
 
+    @Test
+    void aChangeInTheFirstWindowOfTheAlarmUnderItCounts() {
+        Desk desk = desk("CREATE ALARM high ON TUMBLE(s, ts, INTERVAL '1' MINUTE) PER k RAISE WHEN MAX(v) > 5");
+        desk.world.runFor(75_000 - desk.now() % 60_000);
+        desk.sql("CREATE ALARM a ON high PER k RAISE WHEN alarm = 'raised' FOR 30 SECONDS");
+        send(desk, 1, 9);
+        desk.world.runFor(115_000);
+
+        assertThat(changes(desk)).singleElement().asString().startsWith("1 raised");
+    }
+
     private static Desk desk(String more) {
         Desk desk = new Desk(GIVEN + more);
         desk.world.runFor(3_000);

@@ -1,9 +1,10 @@
 package dev.millrace.sql.plan;
 
 import dev.millrace.records.ColumnType;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,24 +37,46 @@ public final class AlarmFit {
 
     /** Why the alarm could not do what it says on windows, if so. */
     public @Nullable String obstacleOnWindows() {
-        Rhythm.Kind kind =
-                Rhythm.of(source, read == null ? null : read.rhythm()).kind();
-        boolean comeAnyTime = kind == Rhythm.Kind.RECORDS || Cadence.of(source).isOfRecords();
-        if (read == null || (kind == Rhythm.Kind.WINDOWS && !comeAnyTime)) {
+        if (read == null) {
             return null;
-        } else if (comeAnyTime) {
+        }
+        Rhythm.Kind kind = Rhythm.of(source, read.rhythm()).kind();
+        if (kind == Rhythm.Kind.RECORDS || Cadence.of(source).isOfRecords()) {
             return needsRowsToHold()
                     ? "these rows come at any time, so an empty window would break the hold of FOR; leave out the aggregates, or put the"
                             + " alarm on a TUMBLE of them, with windows that are long enough to have a row"
                     : null;
         }
-        // A silence with a hold may be meant for short windows, if the alarm itself chose them.
-        boolean choseWindows =
-                read.rhythm().kind() == Rhythm.Kind.WINDOWS && rule.raise().holdMs() > 0;
-        return needsRowsToHold() || (emptyMayMeet(rule.raise()) && !choseWindows)
-                ? "these results have different slides, or a longer one than the alarm, so some of its windows never have a key's row: that"
+        // An alarm that chose short windows itself may mean the empty ones to clear, or to add up to a silence.
+        boolean misreadsEmpties = read.rhythm().kind() == Rhythm.Kind.WINDOWS
+                ? rule.raise().holdMs() == 0 && emptyMayMeet(rule.raise())
+                : judgesEmptyWindows();
+        return (kind == Rhythm.Kind.UNEVEN && (needsRowsToHold() || misreadsEmpties)) || holdsOnSparseColumns(read)
+                ? "these results have different slides, or a longer one than the alarm, so some of its windows never have a key's value: that"
                         + " would break the hold of FOR, or pass for silence; give them all one slide, as with TUMBLE(results, window_end, ...)"
                 : null;
+    }
+
+    private boolean holdsOnSparseColumns(RowTraits traits) {
+        if (traits.sparseColumns().isEmpty()
+                || !(source instanceof QueryPlan.Windowed windows)
+                || !Cadence.of(source).equals(traits.rhythm().grid())) {
+            return false;
+        }
+        Predicate<Expr> isSparse = value ->
+                value instanceof Expr.Input input && traits.sparseColumns().contains(input.index());
+        return triggers()
+                .filter(trigger -> trigger.holdMs() > 0)
+                .anyMatch(trigger -> !mayBeMet(trigger, output -> {
+                    Aggregate aggregate = windows.aggregateIn(output);
+                    if (aggregate != null) {
+                        return isSparse.test(aggregate.argument()) ? ofNoRows(aggregate) : null;
+                    }
+                    int key = output instanceof Expr.Input input ? input.index() - QueryPlan.Windowed.FIRST_KEY : -1;
+                    return key >= 0 && isSparse.test(windows.keys().get(key))
+                            ? new Expr.NullLiteral(output.type())
+                            : null;
+                }));
     }
 
     /** Why a key could never clear, if a test of results is the cause. */
@@ -119,26 +142,27 @@ public final class AlarmFit {
     private boolean emptyMayMeet(AlarmRule.Trigger trigger) {
         return source instanceof QueryPlan.Windowed windows
                 && !windows.aggregates().isEmpty()
-                && Truth.isPossible(List.of(whenEmpty(trigger.condition(), windows)), List.of());
+                && mayBeMet(trigger, output -> {
+                    Aggregate aggregate = windows.aggregateIn(output);
+                    return aggregate == null ? null : ofNoRows(aggregate);
+                });
     }
 
-    private static Expr whenEmpty(Expr expr, QueryPlan.Windowed windows) {
-        if (expr instanceof Expr.Call call) {
-            List<Expr> operands = new ArrayList<>();
-            for (Expr operand : call.operands()) {
-                operands.add(whenEmpty(operand, windows));
-            }
-            return new Expr.Call(call.operator(), operands, call.type());
-        }
-        Aggregate aggregate = expr instanceof Expr.Input input
-                ? windows.aggregateIn(windows.outputs().get(input.index()))
-                : null;
-        if (aggregate == null) {
-            return expr;
-        }
+    /** The function gives the constant that one of the source's outputs has, if it is known. */
+    private boolean mayBeMet(AlarmRule.Trigger trigger, Function<Expr, @Nullable Expr> known) {
+        Expr condition = Screen.rewritten(
+                trigger.condition(),
+                part -> part instanceof Expr.Input input
+                        ? Objects.requireNonNullElse(
+                                known.apply(source.outputs().get(input.index())), part)
+                        : null);
+        return Truth.isPossible(List.of(Objects.requireNonNull(condition)), List.of());
+    }
+
+    private static Expr ofNoRows(Aggregate aggregate) {
         return aggregate.kind().isCount()
                 ? new Expr.LongLiteral(0, ColumnType.BIGINT)
-                : new Expr.NullLiteral(expr.type());
+                : new Expr.NullLiteral(aggregate.type());
     }
 
     private Stream<AlarmRule.Trigger> triggers() {

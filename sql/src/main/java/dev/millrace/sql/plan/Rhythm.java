@@ -74,12 +74,10 @@ public record Rhythm(Kind kind, Cadence windows, Cadence grid, int stampColumn) 
     /** Of these rows once they are joined to the other's. Both count their columns in the joined row. */
     Rhythm joinedTo(Rhythm other, boolean isOuter) {
         Cadence common = commonEnds(other);
-        if (isOuter && kind == Kind.RECORDS) {
+        if (isOuter) {
             return this;
         } else if (common == null || kind == Kind.UNEVEN || other.kind == Kind.UNEVEN) {
             return new Rhythm(Kind.UNEVEN, windows, grid, NO_STAMP);
-        } else if (isOuter) {
-            return common.equals(windows.overResults()) ? this : new Rhythm(Kind.UNEVEN, windows, grid, NO_STAMP);
         }
         Rhythm sparser = kind == Kind.WINDOWS || (stampColumn == NO_STAMP && other.kind == Kind.RECORDS) ? other : this;
         long sizeMs = Math.min(windows.sizeMs(), other.windows.sizeMs());
@@ -124,10 +122,12 @@ public record Rhythm(Kind kind, Cadence windows, Cadence grid, int stampColumn) 
         return new Rhythm(kind, windows, grid, column);
     }
 
-    private boolean endsLike(Rhythm other) {
-        Cadence one = windows.overResults();
-        Cadence two = other.windows.overResults();
-        return hasEveryEndOf(one, two) && hasEveryEndOf(two, one);
+    boolean endsLike(Rhythm other) {
+        return endsWherever(other) && other.endsWherever(this);
+    }
+
+    boolean endsWherever(Rhythm other) {
+        return hasEveryEndOf(windows.overResults(), other.windows.overResults());
     }
 
     private static boolean hasEveryEndOf(Cadence fine, Cadence coarse) {

@@ -135,7 +135,7 @@ public record Screen(List<Test> tests, boolean hidesMore) {
     }
 
     /** Null if it reads a column that has no replacement. */
-    private static @Nullable Expr rewritten(Expr expr, Function<Expr, @Nullable Expr> replacement) {
+    static @Nullable Expr rewritten(Expr expr, Function<Expr, @Nullable Expr> replacement) {
         Expr replaced = Literals.isLiteral(expr) ? expr : replacement.apply(expr);
         if (replaced != null || !(expr instanceof Expr.Call call)) {
             return replaced;
