@@ -58,3 +58,8 @@ union of two slides raised a second early, or for a key that had missed too few 
 
 The first fix also refused too much. It took every `LEFT JOIN` of a longer slide for uneven, though its left side has a row in each window. Now only a hold that needs
 the right side is refused. `COALESCE` was added to the test after the run on 362e340d.
+
+## The manual's other caveats
+
+Rereading `sql.md`, `layers.md` and `functions.md` found [two more wrong answers](bugs/b6-joins-that-drop-rows.md). These were left, since each is what standard SQL or the
+contract says, and programs may rely on it: a cast to an integer truncates, `LIKE` has no escape character, NULL sorts first, and a fault gives NULL.

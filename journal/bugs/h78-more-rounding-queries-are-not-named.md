@@ -15,10 +15,13 @@ refusal counts too. So the statements that [this release refuses](../missing-row
 |---|---|
 | Plan again at each `status` | Seconds for 100,000 queries |
 | Plan every query once, in the background | It doubles the cost of each `CREATE`, on the leader |
-| Plan only the suspects, once each | Chosen. They are older than the newest level, or rest on one that is, or on a replacement. A cluster with none does no work |
+| Plan only the suspects, once each | Chosen. They are older than the newest level, or rest on one that is, or are alarms over a replacement. A cluster with none does no work |
 | Have `finalize` replace those that differ | Not built. An alarm would lose its keys, and a refused text has no replacement |
 
 The leader surveys when the queries have changed, at most every 2 s, and `status` reads the last list.
+
+On one node with 99,990 queries from 0.5.0, on a busy machine, `status` took 5 to 9 ms, against 5 to 6 ms on 0.5.0. An `upgrade status` just after the start waited 3.3 s for the
+survey, and one after a `DROP` took 0.2 s. That run also showed `status` naming only some while the survey went on, so it now says how many are left.
 
 **Cost.** The reason no longer says which rule was corrected, unless the text is refused. A plan that differs is named even if no record would show it.
 

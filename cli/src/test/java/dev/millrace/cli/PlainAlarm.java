@@ -15,9 +15,10 @@ record PlainAlarm(Trigger raise, Trigger clear, boolean isClearWritten) {
     /** With no test, it counts rows. With one, {@code whenEmpty} is also its verdict on NULL. */
     record Trigger(String condition, @Nullable DoublePredicate test, boolean whenEmpty, long holdMs) {
         boolean isMetBy(@Nullable Row row) {
-            return test == null
-                    ? whenEmpty == (row == null)
-                    : row == null || row.value == null ? whenEmpty : test.test(row.value);
+            if (test == null) {
+                return whenEmpty == (row == null);
+            }
+            return (row == null || row.value == null) ? whenEmpty : test.test(row.value);
         }
 
         String sql() {

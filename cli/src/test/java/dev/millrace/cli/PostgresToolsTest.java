@@ -226,6 +226,7 @@ class PostgresToolsTest {
             SELECT * FROM pg_type a, pg_type b, pg_type c, pg_type d, pg_type e, pg_type f, pg_type g => 53200 => no memory is left
             SELECT * FROM readings                                         => 42P01 => through a query
             SELECT kw FROM loads GROUP BY feeder                           => 42601 => 'kw' must be in GROUP BY
+            SELECT LAG(kw) OVER (ORDER BY window_end) FROM loads           => 42601 => put it in a CREATE QUERY
             SELECT * FROM loads JOIN feeders ON TRUE                       => 0A000 => JOIN is not supported
             SELECT * FROM loads MATCH_RECOGNIZE (PATTERN (A))              => 0A000 => a standing query can
             """)

@@ -57,6 +57,7 @@ public final class Outdated implements Ticks.Listener {
     private long surveyedVersion;
     private long restsUntilMs = Long.MIN_VALUE;
     private boolean isSurveying;
+    private int unjudgedCount;
 
     /** Once it is false, only the replacement of an input can bring another. */
     private boolean mayHaveSuspects = true;
@@ -100,6 +101,9 @@ public final class Outdated implements Ticks.Listener {
             problems.add("Further queries are outdated: " + (findings.size() - MOST_PROBLEMS)
                     + ". 'millrace upgrade status' names them all.");
         }
+        if (unjudgedCount > PAGE) {
+            problems.add("Older queries that have yet to be checked for outdated plans: " + unjudgedCount + ".");
+        }
         return problems;
     }
 
@@ -124,6 +128,7 @@ public final class Outdated implements Ticks.Listener {
             return;
         }
         ClusterView view = ticks.view();
+        mayHaveSuspects |= !view.catalog().equals(surveyed);
         Survey survey = new Survey(view);
         if (isCurrent()) {
             survey.finish(findings, mayHaveSuspects);
@@ -178,6 +183,7 @@ public final class Outdated implements Ticks.Listener {
         }
 
         private void judge(Replanning replanning, List<Replanning.Suspect> left) {
+            unjudgedCount = left.size();
             if (left.isEmpty()) {
                 Contained.run(work, this::conclusion, Runnable::run, this::fail);
                 return;
@@ -239,6 +245,7 @@ public final class Outdated implements Ticks.Listener {
 
         private void end() {
             isSurveying = false;
+            unjudgedCount = 0;
             restsUntilMs = clock.steadyMs() + REST_MS;
             if (!waiting.isEmpty()) {
                 begin();

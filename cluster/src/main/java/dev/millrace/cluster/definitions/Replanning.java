@@ -34,9 +34,9 @@ final class Replanning {
     /** Its basis changes whenever its plan does, or that of any query under it. */
     record Suspect(QueryInfo query, long basis) {}
 
-    /** @param hasChanged whether any query under a derived stream is older than the newest rules, or has been replaced */
-    private record Footing(long basis, boolean hasChanged) {
-        static final Footing NONE = new Footing(0, false);
+    /** Of all the queries under a derived stream: whether any is older than the newest rules, and whether any has been replaced. */
+    private record Footing(long basis, boolean hasOlder, boolean hasReplaced) {
+        static final Footing NONE = new Footing(0, false, false);
     }
 
     private final Catalog catalog;
@@ -56,12 +56,14 @@ final class Replanning {
                 .forEach(heir -> replacements.put(heir.name().key(), heir));
     }
 
-    /** The running queries whose texts could mean something else now. Any other was planned by these rules, on these inputs. */
+    /** The running queries whose texts could mean something else now. A replacement keeps the windows and columns, so only an alarm can mind one. */
     List<Suspect> suspects() {
         return catalog.newestLives()
                 .map(life -> replacements.getOrDefault(life.name().key(), life))
                 .filter(query -> !query.name().isInternal() && known.isRunning(query))
-                .filter(query -> isOlder(query) || footingOf(query).hasChanged)
+                .filter(query -> isOlder(query)
+                        || footingOf(query).hasOlder
+                        || (footingOf(query).hasReplaced && query.registration().isAlarm()))
                 .map(query -> new Suspect(query, basisOf(query)))
                 .toList();
     }
@@ -165,12 +167,14 @@ final class Replanning {
         // The first entry ends a recursion through names that have been given to other queries meanwhile.
         if (footings.putIfAbsent(streamId, Footing.NONE) == null) {
             long basis = 0;
-            boolean hasChanged = false;
+            boolean hasOlder = false;
+            boolean hasReplaced = false;
             for (QueryInfo input : inputsOf(reader)) {
                 basis = mix(basis, basisOf(input));
-                hasChanged |= isOlder(input) || input.registration().takesOver() || footingOf(input).hasChanged;
+                hasOlder |= isOlder(input) || footingOf(input).hasOlder;
+                hasReplaced |= input.registration().takesOver() || footingOf(input).hasReplaced;
             }
-            footings.put(streamId, new Footing(basis, hasChanged));
+            footings.put(streamId, new Footing(basis, hasOlder, hasReplaced));
         }
         return Objects.requireNonNull(footings.get(streamId));
     }
