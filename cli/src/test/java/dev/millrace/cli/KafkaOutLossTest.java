@@ -131,7 +131,7 @@ class KafkaOutLossTest extends KafkaFixture {
                 .map(line -> (Object) ((Map<?, ?>) Logs.parse(line).get("short")).get("from"))
                 .containsExactly(YEAR_2020 + 1, YEAR_2020 + 2);
         assertThat(messagesOf("tardy.millrace-cursors"))
-                .anyMatch(entry -> entry != null && entry.matches("\\d+ \\d+ " + life));
+                .anyMatch(entry -> entry != null && entry.matches("\\d+ \\d+ " + life + " \\d+"));
     }
 
     /** A join may make ten million rows of one window. */
