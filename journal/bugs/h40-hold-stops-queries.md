@@ -19,7 +19,7 @@ A hold used to be logged up to 8 s ahead, which alone could be too much. It is n
 **Test.** `HeldStateTest`.
 
 **Cost.** Where memory is short, a fault gives marks sooner, to every query on that stream's measured time. A hold takes one or two more changes in the log for each second.
-The leader judges by reports, so a burst that passes a limit within a second or two still stops its query ([H41](h41-waits-that-are-not-cut.md)).
+The leader judges by reports, so a burst that passed a limit within a second or two still stopped its query ([H41](h41-waits-that-are-not-cut.md)).
 
 ## A backlog
 

@@ -2,6 +2,10 @@ package dev.millrace.simulator.measured;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.jspecify.annotations.Nullable;
+import java.util.function.BiConsumer;
 import dev.millrace.cluster.view.Spells;
 import dev.millrace.records.Condition;
 import dev.millrace.records.ProducerNumber;
@@ -45,7 +49,6 @@ final class HeldStateTest {
         assertThat(desk.view(0).spells(0).markedBefore()).isZero();
     }
 
-    @KnownBug(value = "H41", shows = "stopped by the wait for a source")
     @Test
     void norDoesASilentSourceStopOneWhereTheWatermarkFollowsTheData() {
         Desk desk = underLoad("ts", 3500, ALARM);
@@ -55,6 +58,45 @@ final class HeldStateTest {
         assertThat(desk.status().stoppedQueries())
                 .as("stopped by the wait for a source")
                 .isEmpty();
+        assertThat(desk.view(0).spells(0).timersMarkedBefore()).as("the marks").isPositive();
+    }
+
+    @Test
+    void norOneThatHasRoomForLessThanTwoMoreSeconds() {
+        Desk desk = underLoad("ts", 7_000, ALARM, HeldStateTest::sendUntilTaken);
+        desk.send(new ProducerNumber("gateway", 0, new Condition.Stated(SentThrough.of(desk.now()), null, true)), "");
+        desk.world.runFor(15_000);
+
+        assertThat(desk.status().stoppedQueries()).isEmpty();
+    }
+
+    @Test
+    void oneThatThereIsRoomToWaitForIsNotGivenUp() {
+        Desk desk = underLoad("ts", 200, ALARM);
+        long stated = desk.now();
+        desk.send(new ProducerNumber("gateway", 0, new Condition.Stated(SentThrough.of(stated), null, true)), "");
+        desk.world.runFor(25_000);
+
+        assertThat(desk.view(0).watermarks(0).at(desk.view(0).time())).isLessThan(stated);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"accepted_at", "ts"})
+    void aBacklogThatLandsAtOnceIsRefusedBeforeItStopsAnAlarm(String watermark) {
+        Desk desk = underLoad(watermark, 3500, ALARM, HeldStateTest::sendUntilTaken);
+        long frozenAt = desk.now();
+        if (watermark.equals("ts")) {
+            desk.send(new ProducerNumber("gateway", 0, new Condition.Stated(SentThrough.of(frozenAt), null, true)), "");
+        }
+        desk.fleet.hosts().forEach(host -> host.machine().pause());
+        desk.world.runFor(18_000);
+        desk.fleet.hosts().forEach(host -> host.machine().resume());
+        desk.world.runFor(30_000);
+
+        assertThat(desk.status().stoppedQueries()).as("stopped by a backlog").isEmpty();
+        assertThat(desk.view(0).nextOffset(0))
+                .as("the rows that were taken in the end")
+                .isGreaterThan(3500L * 65);
     }
 
     private static void assertCutShort(Desk desk) {
@@ -87,6 +129,10 @@ final class HeldStateTest {
     }
 
     private static Desk underLoad(String watermark, int meters, String queries) {
+        return underLoad(watermark, meters, queries, (desk, body) -> send(desk, body, null, () -> {}));
+    }
+
+    private static Desk underLoad(String watermark, int meters, String queries, BiConsumer<Desk, Bytes> send) {
         Desk desk = new Desk(
                 Shape.ofNodes(3).withHeap(12 << 20),
                 "CREATE STREAM s (ts TIMESTAMP, meter BIGINT, volts DOUBLE," + " WATERMARK FOR ts AS " + watermark
@@ -96,17 +142,29 @@ final class HeldStateTest {
                     .mapToObj(meter -> desk.now() + "," + meter + ",230.5\n")
                     .collect(Collectors.joining("", "ts,meter,volts\n", ""));
             Bytes body = Bytes.of(csv.getBytes(StandardCharsets.UTF_8));
-            desk.fleet.call(
-                    "ingest",
-                    desk.fleet.hosts().get(0),
-                    node -> node.ingest("s", RecordFormat.CSV, body, null),
-                    ack -> {},
-                    error -> {});
+            send.accept(desk, body);
         });
         desk.world.runFor(20_000);
         assertThat(desk.status().stoppedQueries())
                 .as("stopped while all was well")
                 .isEmpty();
         return desk;
+    }
+
+    private static void sendUntilTaken(Desk desk, Bytes body) {
+        sendUntilTaken(desk, body, new ProducerNumber("meters", desk.now()));
+    }
+
+    private static void sendUntilTaken(Desk desk, Bytes body, ProducerNumber number) {
+        send(desk, body, number, () -> desk.world.after(20, () -> sendUntilTaken(desk, body, number)));
+    }
+
+    private static void send(Desk desk, Bytes body, @Nullable ProducerNumber number, Runnable onError) {
+        desk.fleet.call(
+                "ingest",
+                desk.fleet.hosts().get(0),
+                node -> node.ingest("s", RecordFormat.CSV, body, number),
+                ack -> {},
+                error -> onError.run());
     }
 }

@@ -57,7 +57,7 @@ public final class Controllers implements Control {
         view = state.view();
         reports = new Reports(clock);
         progress = new Progress(clock, messenger, view, state.producerProgress());
-        holdMemory = new HoldMemory(view, reports);
+        holdMemory = new HoldMemory(view, reports, state::sourceWaitOf);
         backups = new Backups(clock);
         housekeeping = new Housekeeping(view, reports, new CutHolds(clock, messenger, backups));
         pace = new TickPace(view, reports);
@@ -110,6 +110,7 @@ public final class Controllers implements Control {
         reports.startListening();
         progress.onLeaderChanged();
         health.forget();
+        holdMemory.onLeaderChanged();
         reducers.onLeaderChanged();
     }
 
@@ -130,6 +131,7 @@ public final class Controllers implements Control {
     @Override
     public void decide(Consensus raft, long previousTime, long time, List<Decision> decisions) {
         progress.review(previousTime, time, decisions::add);
+        holdMemory.pace(decisions::add);
         // A review must see what the previous one decided.
         if (clock.steadyMs() < reviewAtMs || view.time() < lastReviewTime) {
             return;
@@ -139,9 +141,7 @@ public final class Controllers implements Control {
         Consumer<Change> make = change -> decisions.add(new Decision.Make(change));
         housekeeping.review(raft.voters(), decisions::add);
         reviewJumps(decisions);
-        if (view.follows(Edition.EIGHTH)) {
-            holdMemory.review(decisions::add);
-        }
+        holdMemory.review(decisions::add);
         pace.review(make);
 
         health.review(make);

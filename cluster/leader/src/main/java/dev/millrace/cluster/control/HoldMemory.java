@@ -1,5 +1,10 @@
 package dev.millrace.cluster.control;
 
+import dev.millrace.cluster.sequencer.watermarks.SourceWait;
+import org.jspecify.annotations.Nullable;
+import java.util.function.IntFunction;
+import java.util.Comparator;
+import java.util.TreeMap;
 import dev.millrace.cluster.placement.Evidence;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.sequencer.commands.Decision;
@@ -21,8 +26,9 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /**
- * The leader's watch on what holds cost. Records keep coming while no window closes, so state grows until the hold ends. A hold is cut short
- * if its next step could fill a node's room, or take a query past its own limit, since either would stop a query for good.
+ * The leader's watch on what {@link WatermarkWaits} cost. Records keep coming while no window closes, so state grows until the wait ends. It is cut short
+ * if its next step could fill a node's room, or take a query past its own limit, since either would stop a query for good. What comes too fast for
+ * that is left to the {@link BacklogPace}.
  */
 final class HoldMemory {
     /** The next step of a hold, the second by which a size may be older than its report, and one to spare. */
@@ -33,7 +39,8 @@ final class HoldMemory {
 
     private static final long WHOLE_ROOM = -1;
 
-    private record Subject(int memberId, long queryId) {}
+    /** In the wait that began at this time. */
+    private record Subject(int memberId, long queryId, int streamId, long from) {}
 
     /** Sizes dip while a shard is split, so it goes by the largest. */
     private static final class Growth {
@@ -62,38 +69,65 @@ final class HoldMemory {
     /** Only looked up. */
     private final Map<Subject, Growth> growths = new HashMap<>();
 
-    private final Set<Integer> held = new TreeSet<>();
-    private long heldFrom;
+    private final WatermarkWaits waits;
+    private final BacklogPace pace;
 
-    HoldMemory(ClusterView view, Evidence evidence) {
+    /** By stream, the start of each wait that could be cut. */
+    private Map<Integer, Long> waitingFrom = Map.of();
+
+    HoldMemory(ClusterView view, Evidence evidence, IntFunction<@Nullable SourceWait> sourceWaits) {
         this.view = view;
         this.evidence = evidence;
+        waits = new WatermarkWaits(view, sourceWaits);
+        pace = new BacklogPace(view, evidence, waits);
+    }
+
+    void onLeaderChanged() {
+        pace.forget();
+    }
+
+    /** For each tick. */
+    void pace(Consumer<Decision> decide) {
+        pace.pace(decide);
     }
 
     void review(Consumer<Decision> decide) {
-        long wasHeldFrom = heldFrom;
-        held.clear();
-        heldFrom = view.time();
+        Map<Integer, Long> before = waitingFrom;
+        waitingFrom = new TreeMap<>();
         for (StreamInfo stream : view.catalog().liveStreams()) {
-            long clock = view.spells(stream.id()).holds().clockAt(view.time());
-            if (clock < view.time() && !view.spells(stream.id()).isHoldCut()) {
-                held.add(stream.id());
-                heldFrom = Math.min(heldFrom, clock);
+            if (waits.hasHoldToCut(stream.id())) {
+                waitingFrom.put(stream.id(), waits.heldFrom(stream.id()));
+            } else if (waits.awaitsSource(stream.id())) {
+                waitingFrom.put(stream.id(), before.getOrDefault(stream.id(), view.time()));
             }
         }
-        if (heldFrom != wasHeldFrom) {
-            growths.clear();
-        }
-        if (!held.isEmpty()) {
-            Set<Integer> toCut = new TreeSet<>();
+        long roomFrom = roomWaitsFrom();
+        growths.keySet()
+                .removeIf(subject -> subject.from != (subject.queryId == WHOLE_ROOM ? roomFrom : waitingFrom.getOrDefault(subject.streamId, 0L)));
+        Set<Integer> toCut = new TreeSet<>();
+        if (!waitingFrom.isEmpty()) {
             Map<Integer, Room> rooms = new HashMap<>();
             view.shards().forEach(shard -> review(shard, rooms, toCut));
-            rooms.forEach((memberId, room) -> review(memberId, room, toCut));
-            toCut.forEach(streamId -> decide.accept(new Decision.CutHold(streamId)));
+            rooms.forEach((memberId, room) -> review(new Subject(memberId, WHOLE_ROOM, 0, roomFrom), room, toCut));
         }
+        if (waits.boundEveryWait()) {
+            pace.review(toCut);
+        }
+        toCut.forEach(streamId -> waits.cut(streamId, decide));
+        // What other sources keep open is measured afresh.
+        toCut.forEach(waitingFrom::remove);
     }
 
-    /** One node's windows, and the held streams that its large folds wait for. */
+    /** A source may be awaited for good, which must not hide how fast the room fills in a hold. */
+    private long roomWaitsFrom() {
+        return waitingFrom.entrySet().stream()
+                .min(Comparator.<Map.Entry<Integer, Long>, Boolean>comparing(wait -> !waits.isHeld(wait.getKey()))
+                        .thenComparing(Map.Entry::getValue))
+                .map(Map.Entry::getValue)
+                .orElse(0L);
+    }
+
+    /** One node's windows, and the waiting streams that its large folds wait for. */
     private final class Room {
         final Set<Integer> awaited = new TreeSet<>();
         long usedBytes;
@@ -114,38 +148,42 @@ final class HoldMemory {
             for (FoldCost fold : usage.folds()) {
                 QueryInfo query =
                         fold.queryIds().length == 0 ? null : view.catalog().query(fold.queryIds()[0]);
-                if (query != null && usage.through() >= heldFrom && isHeld(query)) {
-                    room.awaited.add(query.registration().streamId());
+                Long from = query == null || !WatermarkWaits.holdUp(query)
+                        ? null
+                        : waitingFrom.get(query.registration().streamId());
+                if (query == null || from == null || usage.through() < from) {
+                    continue;
+                }
+                int streamId = query.registration().streamId();
+                long bytes = expected(new Subject(member.id(), query.id(), streamId, from), fold.stateBytes(), usage.through());
+                if (bytes > 0 || waits.isHeld(streamId)) {
+                    room.awaited.add(streamId);
                     room.through = Math.min(room.through, usage.through());
-                    if (wouldOutgrow(query, fold, member, usage)) {
-                        toCut.add(query.registration().streamId());
-                    }
+                }
+                if (wouldOutgrow(query, bytes, member, usage)) {
+                    toCut.add(streamId);
                 }
             }
         }
     }
 
-    private boolean wouldOutgrow(QueryInfo query, FoldCost fold, Member member, NodeReport.Usage usage) {
+    private boolean wouldOutgrow(QueryInfo query, long bytes, Member member, NodeReport.Usage usage) {
         long stateLimit = usage.roomBytes() + evidence.accountsOf(member).stateBesideWindows();
-        return !Engine.splitsByKey(query.registration().wholePlan())
-                && expected(new Subject(member.id(), query.id()), fold.stateBytes(), usage.through())
-                        > MemoryAccount.oversizedStateBytes(stateLimit);
+        return bytes > MemoryAccount.oversizedStateBytes(stateLimit)
+                && !Engine.splitsByKey(query.registration().wholePlan());
     }
 
-    /** Small folds are not named in reports, so if only they grow, any held stream may be the cause. */
-    private void review(int memberId, Room room, Set<Integer> toCut) {
-        long bytes = expected(new Subject(memberId, WHOLE_ROOM), room.usedBytes, room.through);
-        if (new ShardBudget(1, room.limitBytes).isFullWith(bytes)) {
-            toCut.addAll(room.awaited.isEmpty() ? held : room.awaited);
+    /** Small folds are not named in reports, so if only they grow, any stream that stands still may be the cause. */
+    private void review(Subject whole, Room room, Set<Integer> toCut) {
+        if (new ShardBudget(1, room.limitBytes).isFullWith(expected(whole, room.usedBytes, room.through))) {
+            toCut.addAll(room.awaited.isEmpty()
+                    ? waitingFrom.keySet().stream().filter(waits::standsStill).toList()
+                    : room.awaited);
         }
     }
 
     private long expected(Subject subject, long bytes, long at) {
         return growths.computeIfAbsent(subject, absent -> new Growth(bytes, at))
                 .expectedAt(Lane.WHOLE_SECONDS.epochEnd(view.time()) + AHEAD_MS, bytes, at);
-    }
-
-    private boolean isHeld(QueryInfo query) {
-        return held.contains(query.registration().streamId()) && !(query.clock() instanceof WindowClock.Behind);
     }
 }

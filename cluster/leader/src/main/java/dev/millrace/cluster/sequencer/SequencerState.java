@@ -1,5 +1,6 @@
 package dev.millrace.cluster.sequencer;
 
+import dev.millrace.cluster.sequencer.watermarks.SourceWait;
 import dev.millrace.cluster.placement.FloorRule;
 import dev.millrace.cluster.placement.Lookalikes;
 import dev.millrace.cluster.placement.SplitRule;
@@ -142,6 +143,10 @@ public final class SequencerState {
         return registry.textBytes() + producers.longReplies().bytes();
     }
 
+    public @Nullable SourceWait sourceWaitOf(int streamId) {
+        return registry.watermarks().sourceWaitOf(streamId);
+    }
+
     List<String> awaitedSources() {
         return registry.watermarks().problems(producerProgress()::idOf);
     }
@@ -238,6 +243,11 @@ public final class SequencerState {
                     && time <= batch.deadline()
                     && judge.outdated(batch) == null) {
                 long firstOffset = nextOffsets.computeIfAbsent(batch.streamId(), view::nextOffset);
+                Outcome.Refused noRoom = judge.refusalPast(proposal.decisions(), batch, firstOffset);
+                if (noRoom != null) {
+                    receipts.add(receipt(envelope, noRoom));
+                    continue;
+                }
                 BatchJudge.Verdict verdict = judge.log(batch, time, firstOffset);
                 batches.add(verdict.batch());
                 rejections.note(verdict, time);
@@ -636,6 +646,9 @@ public final class SequencerState {
             }
         });
 
+        cases.on(
+                Decision.GiveUpSources.class,
+                slow -> registry.watermarks().sources().giveUpThrough(slow.streamId(), slow.through()));
         // This is read with the requests.
         cases.ignore(Decision.Vetted.class);
         // The rules of time and loss read these from the proposal, before its requests are judged.
@@ -643,6 +656,7 @@ public final class SequencerState {
         cases.ignore(Decision.Doubt.class);
         cases.ignore(Decision.ClocksSeemFast.class);
         cases.ignore(Decision.CutHold.class);
+        cases.ignore(Decision.RowsAllowed.class);
         cases.ignore(Decision.AllHeldUp.class);
         cases.ignore(Decision.StreamsHeldUp.class);
         cases.ignore(Decision.KeepingUp.class);

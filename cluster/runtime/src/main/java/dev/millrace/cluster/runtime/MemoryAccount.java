@@ -110,9 +110,13 @@ public final class MemoryAccount {
      * leaves, since the copies that a checkpoint takes then fit in the other half. So may one whose size will soon pass, as in a hold.
      */
     public long mostStateBytes(long heldBytes, boolean isPassing) {
+        return mostStateBytes(stateLimit, stateLimit - stateBytes.get() + heldBytes, isPassing);
+    }
+
+    /** As the other, on a node that has so much for all its state, of which other state leaves so much. */
+    public static long mostStateBytes(long stateLimit, long leftBytes, boolean isPassing) {
         long largestBytes = isPassing ? LARGEST_INDIVISIBLE_STATE_BYTES : LARGEST_SMALL_STATE_BYTES;
-        long leftBytes = stateLimit - stateBytes.get() + heldBytes;
-        return Math.max(oversizedStateBytes(), Math.min(largestBytes, leftBytes / 2));
+        return Math.max(oversizedStateBytes(stateLimit), Math.min(largestBytes, leftBytes / 2));
     }
 
     /** What any other shard may hold, and what one step may add. It goes by the heap, so that no table or statement can lower it. */

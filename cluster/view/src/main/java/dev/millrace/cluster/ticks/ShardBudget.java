@@ -26,7 +26,12 @@ public record ShardBudget(long work, long roomBytes) {
 
     /** Forks wait from here on, which leaves the rest to the founding shards. */
     public boolean isFullWith(long usedBytes) {
-        return usedBytes > roomBytes - roomBytes / 10;
+        return spareBytes(usedBytes) < 0;
+    }
+
+    /** What may be added before it {@linkplain #isFullWith is full}. */
+    public long spareBytes(long usedBytes) {
+        return roomBytes - roomBytes / 10 - usedBytes;
     }
 
     /** Shards move away from here on, and queries that must be stopped are stopped down to here. */

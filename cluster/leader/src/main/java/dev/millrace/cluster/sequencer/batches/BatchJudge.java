@@ -1,5 +1,6 @@
 package dev.millrace.cluster.sequencer.batches;
 
+import dev.millrace.cluster.sequencer.commands.Decision;
 import dev.millrace.cluster.sequencer.statements.Registry;
 import dev.millrace.cluster.sequencer.watermarks.StatedSources;
 import dev.millrace.cluster.view.ClusterView;
@@ -54,6 +55,23 @@ public final class BatchJudge {
                 ? new Outcome.Refused(
                         ErrorCode.UNAVAILABLE, stream.name().written() + " changed meanwhile; nothing was applied")
                 : null;
+    }
+
+    /** Null unless the leader has {@linkplain Decision.RowsAllowed allowed} the stream no rows from this offset on. */
+    public Outcome.@Nullable Refused refusalPast(List<Decision> decisions, Submission.DurableBatch batch, long offset) {
+        for (Decision decision : decisions) {
+            if (decision instanceof Decision.RowsAllowed allowed
+                    && allowed.streamId() == batch.streamId()
+                    && offset >= allowed.beforeOffset()
+                    && batch.requests().stream().anyMatch(request -> request.rowCount() > 0)) {
+                return new Outcome.Refused(
+                        ErrorCode.OVERLOADED,
+                        "the windows that wait for the watermark of "
+                                + view.catalog().stream(batch.streamId()).name().written()
+                                + " may have no room for more rows yet; nothing was applied");
+            }
+        }
+        return null;
     }
 
     public Verdict log(Submission.DurableBatch batch, long time, long firstOffset) {

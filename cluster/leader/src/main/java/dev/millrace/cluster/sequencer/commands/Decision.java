@@ -36,7 +36,9 @@ public sealed interface Decision
                 Decision.WithdrawMove,
                 Decision.CutHold,
                 Decision.StreamsHeldUp,
-                Decision.KeepingUp {
+                Decision.KeepingUp,
+                Decision.GiveUpSources,
+                Decision.RowsAllowed {
     /** Only release 0.1.0 admitted a {@code reservist}. */
     record Admit(String address, String rack, long startId, boolean reservist) implements Decision {}
 
@@ -117,6 +119,12 @@ public sealed interface Decision
 
     /** From the eighth edition. The windows that this stream's hold keeps open are about to outgrow their room. */
     record CutHold(int streamId) implements Decision {}
+
+    /** From the ninth edition. The same for the windows that wait for the sources which have stated no more than this. */
+    record GiveUpSources(int streamId, long through) implements Decision {}
+
+    /** From the ninth edition. This tick takes no batch of the stream that would begin at this offset or later. */
+    record RowsAllowed(int streamId, long beforeOffset) implements Decision {}
 
     /** Stops a query where its shard did, or just after this tick if that is earlier. */
     record StopQuery(QueryStop stop) implements Decision {}

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.sequencer.watermarks;
 
+import java.util.function.LongUnaryOperator;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Outcome;
 import dev.millrace.cluster.view.StreamInfo;
@@ -143,6 +144,28 @@ public final class StatedSources {
                             movedAt.merge(ProducerNumber.hashOf(source.producerId), source.movedAt, Math::min));
         }
         return movedAt;
+    }
+
+    /** Null unless the stream's data has gone on from its slowest source. */
+    @Nullable
+    SourceWait waitOf(int streamId, LongUnaryOperator lagBehindData) {
+        OfStream stream = streams.get(streamId);
+        if (stream == null || stream.byProgress.isEmpty()) {
+            return null;
+        }
+        Source slowest = stream.byProgress.first();
+        long lagMs = lagBehindData.applyAsLong(slowest.through);
+        return lagMs > 0 ? new SourceWait(slowest.through, slowest.movedAt, lagMs) : null;
+    }
+
+    /** Treats the sources that have stated no more than this as if they had fallen silent. */
+    public void giveUpThrough(int streamId, long through) {
+        OfStream stream = streams.get(streamId);
+        while (stream != null && leastThrough(streamId) <= through) {
+            Source slowest = stream.byProgress.first();
+            remove(stream, slowest);
+            remember(streamId, stream, slowest);
+        }
     }
 
     /** The streams whose watermarks follow the clock, and would by this time have passed a source. */

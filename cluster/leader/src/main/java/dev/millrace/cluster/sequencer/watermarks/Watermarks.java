@@ -72,6 +72,15 @@ public final class Watermarks {
         return sources;
     }
 
+    public @Nullable SourceWait sourceWaitOf(int streamId) {
+        DataClock clock = clocks.get(streamId);
+        return clock == null
+                ? null
+                : sources.waitOf(
+                        streamId,
+                        through -> clock.unheldAt(view.time()) - Math.max(clock.watermark(), clock.unheldAt(through)));
+    }
+
     /** For the cluster's status. */
     public List<String> problems(LongFunction<Optional<String>> idOf) {
         List<String> problems = new ArrayList<>(recovery.problems(idOf));

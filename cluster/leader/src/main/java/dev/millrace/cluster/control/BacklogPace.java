@@ -1,0 +1,221 @@
+package dev.millrace.cluster.control;
+
+import dev.millrace.cluster.placement.Evidence;
+import dev.millrace.cluster.runtime.MemoryAccount;
+import dev.millrace.cluster.sequencer.commands.Decision;
+import dev.millrace.cluster.ticks.NodeReport;
+import dev.millrace.cluster.ticks.ShardBudget;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Member;
+import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.cluster.view.ShardId;
+import dev.millrace.engine.Engine;
+import dev.millrace.engine.FoldCost;
+import dev.millrace.records.Watermark;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * Lets no more rows into a stream whose watermark stands still than its large queries have room for. A backlog lands faster than their
+ * sizes are reported, so this counts rows, and learns from the reports what a row costs. Rows that are in the log cannot be taken back.
+ */
+final class BacklogPace {
+    /** A fork that keeps up has reported by then. One that does not must not keep the stream's other queries from their rows. */
+    private static final long LONGEST_REFUSAL_MS = 3000;
+
+    /** What a row is taken to add at most, until that has been measured. */
+    private static final double MOST_ASSUMED_BYTES = 256;
+
+    /** Longer than a watermark usually stands still, and than most delays. */
+    private static final long TRAIL_MS = 64_000;
+
+    private static final long SECOND = 1000;
+
+    /** The last batch that is let in may pass the allowance. */
+    private static final double USABLE = 0.8;
+
+    private record Subject(ShardId shard, long queryId) {}
+
+    /** A fold's size when its stream had so many rows. */
+    private record Size(long bytes, long offset) {}
+
+    /** @param size as of the reports, which lack the rows from its offset on */
+    private record Pile(QueryInfo query, ShardId shard, Size size, double bytesPerRow) {}
+
+    /** One stream that has large queries on its measured time. */
+    private static final class Paced {
+        /** By time, its next offset. */
+        final NavigableMap<Long, Long> trail = new TreeMap<>();
+
+        /** Each fold's, from when the watermark last moved. Only looked up. */
+        final Map<Subject, Size> starts = new HashMap<>();
+
+        final List<Pile> piles = new ArrayList<>();
+        
+        /** When its watermark was last seen to move. */
+        long movedAt;
+
+        long allowedBefore = Long.MAX_VALUE;
+        long hadRoomAt;
+
+        long offsetAt(long time) {
+            return Objects.requireNonNullElse(trail.floorEntry(time), trail.firstEntry())
+                    .getValue();
+        }
+    }
+
+    private final ClusterView view;
+    private final Evidence evidence;
+    private final WatermarkWaits waits;
+    private final Map<Integer, Paced> streams = new TreeMap<>();
+
+    BacklogPace(ClusterView view, Evidence evidence, WatermarkWaits waits) {
+        this.view = view;
+        this.evidence = evidence;
+        this.waits = waits;
+    }
+
+    void forget() {
+        streams.clear();
+    }
+
+    /** For each tick. */
+    void pace(Consumer<Decision> decide) {
+        streams.forEach((streamId, stream) -> {
+            if (stream.allowedBefore != Long.MAX_VALUE && waits.standsStill(streamId)) {
+                decide.accept(new Decision.RowsAllowed(streamId, stream.allowedBefore));
+            }
+        });
+    }
+
+    /** Adds the streams whose rows have been refused for too long. */
+    void review(Set<Integer> toCut) {
+        streams.forEach(this::beginReview);
+        Map<Integer, Long> usedBytes = new HashMap<>();
+        for (ShardId shard : view.shards()) {
+            for (Member member : view.replicaMembers(shard.partition())) {
+                NodeReport.ShardProgress progress = evidence.progressOf(member, shard);
+                usedBytes.merge(member.id(), progress == null ? 0 : progress.usage().stateBytes(), Long::sum);
+            }
+            evidence.standings(shard, view).stream()
+                    .map(NodeReport.ShardProgress::usage)
+                    .reduce((one, other) -> other.through() > one.through() ? other : one)
+                    .ifPresent(usage -> weigh(shard, usage));
+        }
+        // While a shard is split, no report names its folds.
+        streams.entrySet().removeIf(each -> each.getValue().piles.isEmpty() && !waits.standsStill(each.getKey()));
+        streams.forEach((streamId, stream) -> {
+            if (!stream.piles.isEmpty()) {
+                stream.allowedBefore = allowance(streamId, stream.piles, usedBytes);
+            }
+            if (view.nextOffset(streamId) < stream.allowedBefore || !waits.standsStill(streamId)) {
+                stream.hadRoomAt = view.time();
+            } else if (view.time() - stream.hadRoomAt > LONGEST_REFUSAL_MS) {
+                toCut.add(streamId);
+            }
+        });
+    }
+
+    private void beginReview(int streamId, Paced stream) {
+        stream.piles.clear();
+        stream.trail.put(view.time(), view.nextOffset(streamId));
+        stream.trail.headMap(Math.max(stream.movedAt, view.time() - TRAIL_MS) - TRAIL_MS).clear();
+        if (!waits.standsStill(streamId)) {
+            stream.starts.clear();
+            stream.movedAt = waits.stillSince(streamId);
+        }
+    }
+
+    private void weigh(ShardId shard, NodeReport.Usage usage) {
+        if (usage.through() == 0 && shard.isForked() && !view.shardMap().isFinished(shard)) {
+            // It has yet to be restored.
+            view.shardMap()
+                    .unexpiredIn(shard)
+                    .filter(query -> isPaced(query, shard))
+                    .findFirst()
+                    .ifPresent(query -> add(query, shard, usage.stateBytes(), 0));
+            return;
+        }
+        long unmeasuredBytes = usage.folds().stream()
+                .filter(fold -> fold.queryIds().length == 0 && shard.isForked())
+                .mapToLong(FoldCost::stateBytes)
+                .sum();
+        long leastBytes = new ShardBudget(1, usage.roomBytes()).stateBytes() / 16;
+        for (FoldCost fold : usage.folds()) {
+            QueryInfo query =
+                    fold.queryIds().length == 0 ? null : view.catalog().query(fold.queryIds()[0]);
+            if (query != null && fold.stateBytes() + unmeasuredBytes > leastBytes && isPaced(query, shard)) {
+                add(query, shard, fold.stateBytes() + unmeasuredBytes, usage.through());
+                unmeasuredBytes = 0;
+            }
+        }
+    }
+
+    private boolean isPaced(QueryInfo query, ShardId shard) {
+        return WatermarkWaits.holdUp(query)
+                && !view.catalog().isReader(query)
+                && view.shardMap().foldsUntil(shard, query) > view.time()
+                && view.backfills().of(shard) == null;
+    }
+
+    private void add(QueryInfo query, ShardId shard, long bytes, long through) {
+        Paced stream = streams.computeIfAbsent(query.registration().streamId(), this::newPaced);
+        Size size = new Size(bytes, Math.max(stream.offsetAt(stream.movedAt), stream.offsetAt(through - through % SECOND)));
+        // Windows that were due before the watermark stopped may still close, so growth counts from the least size.
+        Size start = through == 0
+                ? size
+                : stream.starts.merge(new Subject(shard, query.id()), size, (old, now) -> now.bytes < old.bytes ? now : old);
+        stream.piles.add(new Pile(query, shard, size, bytesPerRow(query, stream, start, size)));
+    }
+
+    /** The rows of one delay are waiting at any time. Until as many have been added, it takes all the usual state to be theirs. */
+    private double bytesPerRow(QueryInfo query, Paced stream, Size start, Size now) {
+        Watermark rule = view.catalog().stream(query.registration().streamId()).schema().watermark();
+        long delayMs = Math.max(SECOND, rule == null ? 0 : rule.delayMs());
+        long usualRows = Math.max(1, stream.offsetAt(stream.movedAt) - stream.offsetAt(stream.movedAt - delayMs));
+        double assumed = start.bytes == 0 ? MOST_ASSUMED_BYTES : Math.min(MOST_ASSUMED_BYTES, (double) start.bytes / usualRows);
+        long rows = now.offset - start.offset;
+        double measured = (double) (now.bytes - start.bytes) / Math.max(1, rows);
+        return rows >= usualRows ? measured : Math.max(assumed, rows == 0 ? 0 : measured);
+    }
+
+    private Paced newPaced(int streamId) {
+        Paced stream = new Paced();
+        stream.trail.put(view.time(), view.nextOffset(streamId));
+        stream.movedAt = stream.hadRoomAt = view.time();
+        return stream;
+    }
+
+    /** The offset at which the piles would fill the room of a node that holds some, or one of them would pass its own limit. */
+    private long allowance(int streamId, List<Pile> piles, Map<Integer, Long> usedBytes) {
+        double allowed = Double.MAX_VALUE;
+        Map<Integer, Double> ratesByMember = new HashMap<>();
+        long firstOffset = piles.stream().mapToLong(pile -> pile.size.offset).min().orElseThrow();
+        for (Pile pile : piles) {
+            for (Member member : view.replicaMembers(pile.shard.partition())) {
+                NodeReport.ShardProgress progress = member.up() ? evidence.progressOf(member, pile.shard) : null;
+                if (progress == null || pile.bytesPerRow == 0) {
+                    continue;
+                }
+                long roomBytes = progress.usage().roomBytes();
+                long othersBytes = usedBytes.getOrDefault(member.id(), 0L) - progress.usage().stateBytes();
+                long used = othersBytes + Math.max(progress.usage().stateBytes(), pile.size.bytes);
+                double rate = ratesByMember.merge(member.id(), pile.bytesPerRow, Double::sum);
+                allowed = Math.min(allowed, firstOffset + USABLE * new ShardBudget(1, roomBytes).spareBytes(used) / rate);
+                if (!Engine.splitsByKey(pile.query.registration().wholePlan())) {
+                    long stateLimit = roomBytes + evidence.accountsOf(member).stateBesideWindows();
+                    long mostBytes = MemoryAccount.mostStateBytes(stateLimit, roomBytes - othersBytes, waits.isHeld(streamId));
+                    allowed = Math.min(allowed, pile.size.offset + (USABLE * mostBytes - pile.size.bytes) / pile.bytesPerRow);
+                }
+            }
+        }
+        return (long) allowed;
+    }
+}
