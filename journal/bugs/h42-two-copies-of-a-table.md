@@ -1,13 +1,20 @@
-# H42: a table that nearly fills its share can run a node out of heap (open)
+# H42: a table that nearly fills its share could run a node out of heap
 
 **Found by** a model testing [C50's fix](c50-restart-on-a-far-smaller-heap.md#tables).
 
 **How it showed.** Three nodes of 400 MiB had a table at 94% of its share, and one row was updated every 2 s. Nodes ran out of heap and tried again. In two runs of three, one was left not ready, with "no room in its heap for table".
 On 0.4.0 a node exited instead, in its one run.
 
-**Cause,** by reading. A node that falls behind the log's cut fetches another's copy while it still holds its own, and a rebuild likewise holds two. That is over half of the heap, in large arrays.
+**Cause,** by reading. A node that falls behind the log's cut fetched another's copy while it still held its own, and a rebuild likewise holds two. That is over half of the heap, in large arrays.
+A rebuild that failed counted as a broken change, whose next try is always a rebuild. So the table stood still, fell behind the cut, and was fetched.
 
-**Why it is open.** No fix has been tried. A stale copy could be let go before the other is read, and read again from disk if no peer has one.
-That is safe only once the other is whole on this disk, since the stale one may be ahead of its own file. It would not cover a rebuild, whose readers keep the old store.
+**Fix.** The stale copy is let go once the other is whole and sound on this disk. If that one then does not fit, the node is where a restart would leave it, with its own file.
+A rebuild that only frees old rows leaves the old store untouched. If it finds no heap, the table goes on with its changes, and tries again 10 s later.
 
-**Test.** `TablesTest.andNeverHoldsBothCopies` shows the two copies. The simulator has no collector, so it cannot show the failure itself.
+| Also considered | Against it |
+|---|---|
+| Let go before fetching | The stale copy may be ahead of its own file, and no peer may have one |
+| Halve the share | It refuses tables that work today, and a node would still have to load those that it has |
+| Rebuild by way of the disk | Every joined query would wait for the read, and alarms keep the old store meanwhile anyway |
+
+**Test.** `TablesTest.andNeverHoldsBothCopies`. The simulator has no collector, so it cannot show the failure itself.

@@ -261,7 +261,6 @@ class TablesTest {
         assertThat(scene.await(scene.node(0).status()).problems()).isEmpty();
     }
 
-    @KnownBug(value = "H42", shows = "whether both copies were held")
     @Test
     void andNeverHoldsBothCopies() {
         returnWithAStaleTable();

@@ -40,6 +40,7 @@ final class SnapshotFetcher {
                             RaftFiles.spool(host.environment().disk()),
                             io,
                             wanted -> new SnapshotRequest(index, wanted),
+                            () -> {},
                             (in, note) -> LoadedSnapshot.read(in, host.state()),
                             () -> !closed),
                     this::onDone);

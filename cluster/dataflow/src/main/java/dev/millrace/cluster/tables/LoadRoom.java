@@ -15,12 +15,9 @@ final class LoadRoom {
 
     private final MemoryAccount.Share tables;
     private final MemoryAccount.Share.Holding held;
-    private final LongSupplier replacedBytes;
     private volatile long neededBytes;
 
-    /** {@code replacedBytes} is what the table that a copy replaces takes until then. It is asked on any thread. */
-    LoadRoom(MemoryAccount.Share tables, LongSupplier replacedBytes) {
-        this.replacedBytes = replacedBytes;
+    LoadRoom(MemoryAccount.Share tables) {
         this.tables = tables;
         held = tables.newHolding();
     }
@@ -32,7 +29,7 @@ final class LoadRoom {
                 "a saved table",
                 () -> Table.decode(schema, in, bytes -> {
                     held.resize(bytes);
-                    return copyFits(0);
+                    return fits(0);
                 }));
         neededBytes = table == null ? Math.max(1, held.bytes()) : 0;
         if (table == null) {
@@ -58,12 +55,7 @@ final class LoadRoom {
 
     /** Whether reading that copy again would be in vain. */
     boolean isShort() {
-        return neededBytes > 0 && !copyFits(neededBytes);
-    }
-
-    /** For a moment both exist, for which there is one more share. */
-    private boolean copyFits(long moreBytes) {
-        return fits(moreBytes - Math.min(replacedBytes.getAsLong(), tables.mostBytes()));
+        return neededBytes > 0 && !fits(neededBytes);
     }
 
     boolean fits(long moreBytes) {

@@ -36,6 +36,8 @@ final class TableReplica {
     /** Each try that fails costs a full collection. */
     private static final long NO_MEMORY_RETRY_MS = 2000;
 
+    private static final long NO_ROOM_TO_FREE_RETRY_MS = 10_000;
+
     private static final long REPORT_AFTER_MS = 10_000;
     private static final long NEVER = Long.MAX_VALUE;
     private static final int PEERS_TO_ASK = 5;
@@ -73,7 +75,7 @@ final class TableReplica {
     private boolean busy = true;
     private volatile boolean stopped;
 
-    /** Its own saved copy did not fit, and is read again once it may. */
+    /** Its own saved copy did not fit, or has made way for another that did not. It is read again once it may be. */
     private boolean isUnread;
 
     /** Whether the other nodes were asked in vain, and the log has not failed since. */
@@ -88,6 +90,8 @@ final class TableReplica {
 
     /** What it took when it was last rebuilt. */
     private long leanBytes;
+
+    private volatile long mayFreeAtMs = Long.MIN_VALUE;
 
     /** What the step under way may add. */
     private long growingBytes;
@@ -104,7 +108,7 @@ final class TableReplica {
         stream = view.catalog().stream(info.id());
         table = Table.empty(stream.schema());
         through = beginning = new Position(info.createdByTick() - 1, stream.createdAt() - 1);
-        room = new LoadRoom(memory(), () -> table.retainedBytes());
+        room = new LoadRoom(memory());
         saver = new TableSaver(node.environment(), info.id(), through.time(), room);
         history = new TableHistory(node.ticks(), stream);
         writer = node.environment().newCpuQueue();
@@ -252,7 +256,7 @@ final class TableReplica {
                 node.messenger(),
                 peers.get(0),
                 saver.orderFor(
-                        stream.schema(), wanted -> new TableRequest(stream.id(), cutTime, wanted), () -> !stopped),
+                        stream.schema(), wanted -> new TableRequest(stream.id(), cutTime, wanted), this::letGo, () -> !stopped),
                 saved -> {
                     if (saved == null && room.isShort()) {
                         rest();
@@ -265,8 +269,18 @@ final class TableReplica {
                 });
     }
 
+    /** The heap may have no room for two copies. This one is behind the cut, so nothing reads it. */
+    private void letGo() {
+        table = Table.empty(stream.schema());
+        through = beginning;
+        isUnread = true;
+        isBrokenOff = false;
+        node.onProgress().run();
+    }
+
     private void restore(TableFiles.SavedTable saved) {
         table = saved.table();
+        isUnread = false;
         room.handOver();
         unfitBytes = 0;
         isBrokenOff = false;
@@ -316,7 +330,7 @@ final class TableReplica {
             }
         }
         long horizon = history.horizonOf(table, through.time(), isPressed());
-        boolean frees = history.frees(table, horizon, isPressed());
+        boolean frees = nowMs() >= mayFreeAtMs && history.frees(table, horizon, isPressed());
         if (step.isEmpty() && !frees && !isBrokenOff) {
             moveTo(step.through());
             return;
@@ -357,7 +371,7 @@ final class TableReplica {
         // A store may grow twice in one step. The next try makes one that is large enough at once.
         Supplier<Table> start = isBrokenOff
                 ? () -> before.forgettingBefore(horizon, false).rebuilt(Math.toIntExact(rows))
-                : () -> before.forgettingBefore(horizon, frees);
+                : () -> frees ? freedIfThereIsRoom(before, horizon) : before.forgettingBefore(horizon, false);
         Supplier<Table> change = () -> applied(start.get(), loaded.changes());
         writer.<@Nullable Table>submit(() -> LargeArrays.tryToMake("a table's change", change), changed -> {
             isBrokenOff = changed == null;
@@ -365,7 +379,7 @@ final class TableReplica {
                 restFor(NO_MEMORY_RETRY_MS);
                 return;
             }
-            leanBytes = frees ? changed.retainedBytes() : leanBytes;
+            leanBytes = frees && nowMs() >= mayFreeAtMs ? changed.retainedBytes() : leanBytes;
             table = changed;
             if (loaded.changes().isEmpty()) {
                 saver.noteShrunk();
@@ -375,6 +389,15 @@ final class TableReplica {
             moveTo(loaded.through());
             resume();
         });
+    }
+
+    /** On the writer. That takes a second copy for a moment, and the table's changes must not wait until there is room for one. */
+    private Table freedIfThereIsRoom(Table before, long horizon) {
+        Table freed = LargeArrays.tryToMake("a table without its old rows", () -> before.forgettingBefore(horizon, true));
+        if (freed == null) {
+            mayFreeAtMs = nowMs() + NO_ROOM_TO_FREE_RETRY_MS;
+        }
+        return freed == null ? before : freed;
     }
 
     private static Table applied(Table before, List<TableChange> changes) {

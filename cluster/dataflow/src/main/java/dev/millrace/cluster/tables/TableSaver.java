@@ -88,9 +88,9 @@ final class TableSaver {
 
     /** For a copy from another node, which comes by way of this disk. */
     FileFetch.Order<TableFiles.SavedTable> orderFor(
-            Schema schema, Function<Piece.Wanted, Record> requestFor, BooleanSupplier isWanted) {
+            Schema schema, Function<Piece.Wanted, Record> requestFor, Runnable makeRoom, BooleanSupplier isWanted) {
         return new FileFetch.Order<>(
-                files.spool(), io, requestFor, (in, mark) -> TableFiles.decode(schema, in, mark, room), isWanted);
+                files.spool(), io, requestFor, makeRoom, (in, mark) -> TableFiles.decode(schema, in, mark, room), isWanted);
     }
 
     /** Call when the table has changed, or was replaced by another node's. */

@@ -25,6 +25,7 @@ public final class FileFetch<T> implements Fetch.Receiver {
      * @param spool where the copy is kept until it has been read
      * @param io for everything that touches the spool
      * @param requestFor the request for a piece
+     * @param makeRoom runs on the loop once the copy is whole and sound on this disk, before it is read
      * @param reader takes the content and the note, on {@code io}
      * @param isWanted once it says no, the fetch ends without a word
      */
@@ -32,6 +33,7 @@ public final class FileFetch<T> implements Fetch.Receiver {
             SealedFile spool,
             WorkQueue io,
             Function<Piece.Wanted, Record> requestFor,
+            Runnable makeRoom,
             BiFunction<ByteReader, Bytes, T> reader,
             BooleanSupplier isWanted) {}
 
@@ -81,16 +83,23 @@ public final class FileFetch<T> implements Fetch.Receiver {
 
     @Override
     public void onEnd(Fetch.End end) {
-        order.io().<@Nullable T>submit(() -> readAndDelete(end == Fetch.End.WHOLE), value -> {
+        order.io().submit(() -> end == Fetch.End.WHOLE && order.spool().check().isIntact(), this::read);
+    }
+
+    private void read(boolean isSound) {
+        if (isSound && order.isWanted().getAsBoolean()) {
+            order.makeRoom().run();
+        }
+        order.io().<@Nullable T>submit(() -> readAndDelete(isSound), value -> {
             if (order.isWanted().getAsBoolean()) {
                 then.accept(value);
             }
         });
     }
 
-    private @Nullable T readAndDelete(boolean isWhole) {
+    private @Nullable T readAndDelete(boolean isSound) {
         SealedFile spool = order.spool();
-        T value = isWhole && spool.check().isIntact()
+        T value = isSound
                 ? spool.readWith(in -> order.reader().apply(in, note))
                 : null;
         spool.delete();
