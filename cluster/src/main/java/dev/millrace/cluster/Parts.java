@@ -1,5 +1,6 @@
 package dev.millrace.cluster;
 
+import dev.millrace.cluster.control.Starvation;
 import dev.millrace.cluster.access.Administration;
 import dev.millrace.cluster.admission.Admission;
 import dev.millrace.cluster.admission.RequestMemory;
@@ -99,6 +100,7 @@ final class Parts {
         sequencer = new Sequencer(environment, state, control);
         ticks = new TickLink(environment, messenger, sequencer, options.join());
         ticks.addListener(new LevelWatch(environment, messenger, ticks.view()));
+        ticks.addListener(new Starvation(environment, messenger, ticks.view()));
         Starts starts = new Starts(environment, messenger, ticks.view(), ticks.startId());
         log = new Log(environment, messenger, ticks);
         Transfers transfers = new Transfers(environment, messenger);

@@ -2,6 +2,7 @@ package dev.millrace.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.cluster.Node;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.status.ClusterStatus;
 import dev.millrace.records.text.RecordFormat;
@@ -37,8 +38,8 @@ class BoundedStepsTest {
         scene.world.runFor(2100 - scene.world.nowMs() % 1000);
         // Its first epoch is the costly one.
         scene.sql(0, "CREATE QUERY p AS " + ENDLESS);
-        // A simulated task cannot be interrupted, so the fork gets no turn until its query has been given up.
-        forEachMachine(scene, host -> host.machine().setBackgroundWaitMicros(30_000_000));
+        // A simulated task cannot be interrupted, so other work keeps the fork busy until its query has been given up.
+        forEachMachine(scene, host -> host.machine().setBackgroundWorkMicros(30_000_000));
         scene.await(scene.ingest(0, LongStream.range(0, GROUPS)));
         scene.world.runFor(2500);
         assertThat(scene.windows()).singleElement().matches(window -> window.rowCount() == GROUPS);
@@ -48,7 +49,7 @@ class BoundedStepsTest {
 
         scene.sql(0, "DROP QUERY p");
         scene.world.runFor(15_000);
-        forEachMachine(scene, host -> host.machine().setBackgroundWaitMicros(0));
+        forEachMachine(scene, host -> host.machine().setBackgroundWorkMicros(0));
         restartAll(scene);
         scene.awaitReady();
         scene.world.runFor(30_000);
@@ -67,11 +68,11 @@ class BoundedStepsTest {
         long acceptedAt =
                 scene.await(scene.ingest(0, LongStream.range(0, 5000))).acceptedAt();
         scene.world.runFor(20_000 - acceptedAt % 20_000 - 1500);
-        scene.machine(0).setBackgroundWaitMicros(30_000_000);
+        scene.machine(0).setBackgroundWorkMicros(30_000_000);
         scene.world.runFor(2000);
         scene.sql(0, "DROP QUERY p");
         scene.world.runFor(15_000);
-        scene.machine(0).setBackgroundWaitMicros(0);
+        scene.machine(0).setBackgroundWorkMicros(0);
         scene.world.runFor(150_000);
         assertGivenUp(scene, "p");
     }
@@ -142,13 +143,20 @@ class BoundedStepsTest {
         assertEndsAsUsualInASlowFork(300_000);
     }
 
-    @KnownBug(value = "H54", shows = "its usual end")
     @Test
     void andOneWhoseForkGetsNoTurnForLong() {
         assertEndsAsUsualInASlowFork(20_000_000);
     }
 
-    private static void assertEndsAsUsualInASlowFork(long waitMicros) {
+    @Test
+    void butNoDropWaitsForEverForATurn() {
+        Scene scene = sceneWithADropInASlowFork(3_000_000_000L);
+        scene.world.runFor(600_000);
+
+        assertThat(((Node) scene.node(0)).view().catalog().stops()).hasSize(1);
+    }
+
+    private static Scene sceneWithADropInASlowFork(long waitMicros) {
         Scene scene = new Scene(Shape.ofNodes(1).withHeap(8 << 20), "SELECT id FROM s WHERE id < 0");
         scene.sql(0, "CREATE QUERY p AS SELECT id, RPAD('', 100) AS t" + SECONDS + " ORDER BY id");
         scene.world.runFor(2000);
@@ -163,6 +171,11 @@ class BoundedStepsTest {
         }
         assertThat(status(scene).shards()).anyMatch(shard -> shard.lagMs() > 4000);
         scene.sql(0, "DROP QUERY p");
+        return scene;
+    }
+
+    private static void assertEndsAsUsualInASlowFork(long waitMicros) {
+        Scene scene = sceneWithADropInASlowFork(waitMicros);
         scene.world.runFor(30_000);
         scene.machine(0).setBackgroundWaitMicros(0);
         scene.world.runFor(30_000);

@@ -177,10 +177,10 @@ class LeaseTest {
         scene.await(dropped);
     }
 
-    private static void restartAll(Scene scene, long taskMicros, long forkWaitMicros) {
+    private static void restartAll(Scene scene, long taskMicros, long forkTaskMicros) {
         for (Host host : scene.fleet.hosts()) {
             host.machine().setCpuTaskMicros(taskMicros);
-            host.machine().setBackgroundWaitMicros(forkWaitMicros);
+            host.machine().setBackgroundWorkMicros(forkTaskMicros);
             host.machine().cutPower();
         }
         scene.world.runFor(3000);

@@ -1,5 +1,6 @@
 package dev.millrace.server.runtime;
 
+import java.util.OptionalLong;
 import com.sun.management.OperatingSystemMXBean;
 import dev.millrace.cluster.runtime.Clock;
 import java.lang.management.ManagementFactory;
@@ -31,6 +32,12 @@ public final class SystemClock implements Clock {
     @Override
     public long threadCpuNanos() {
         return Threads.BEAN.getCurrentThreadCpuTime();
+    }
+
+    @Override
+    public OptionalLong backgroundCpuMs() {
+        Long usedMs = ThreadCpu.OF_PROCESS.readMs().get(ThreadKind.BACKGROUND);
+        return usedMs == null ? OptionalLong.empty() : OptionalLong.of(usedMs);
     }
 
     @Override

@@ -25,6 +25,7 @@ public final class Machine {
     private MemoryAccount memory = new MemoryAccount(plannedBytes, heapBytes);
     private long cpuTaskNanos = 20_000;
     private long backgroundWaitNanos;
+    private long backgroundWorkNanos;
     private long clockErrorMs;
     private boolean powered = true;
     private @Nullable CpuCosts cpuCosts;
@@ -159,6 +160,11 @@ public final class Machine {
         cpuTaskNanos = micros * 1_000;
     }
 
+    /** How much longer each background task takes. Unlike a wait, that uses the CPU. */
+    public void setBackgroundWorkMicros(long micros) {
+        backgroundWorkNanos = micros * 1_000;
+    }
+
     /** How long each background task waits for an idle moment, on average. */
     public void setBackgroundWaitMicros(long micros) {
         backgroundWaitNanos = micros * 1_000;
@@ -192,7 +198,11 @@ public final class Machine {
     }
 
     long backgroundTaskNanos() {
-        return cpuTaskNanos + backgroundWaitNanos;
+        return cpuTaskNanos + backgroundWorkNanos + backgroundWaitNanos;
+    }
+
+    boolean starvesBackground() {
+        return backgroundWaitNanos > 0;
     }
 
     long cpuTaskNanos() {

@@ -1,5 +1,6 @@
 package dev.millrace.simulator.world;
 
+import java.util.OptionalLong;
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Disk;
 import dev.millrace.cluster.runtime.Environment;
@@ -49,6 +50,7 @@ final class NodeProcess implements Loop, Clock, Network {
     private long billNanos;
 
     private @Nullable Runnable plannedCrash;
+    private final Pool backgroundPool;
     private int diskCallsBeforeCrash;
 
     NodeProcess(World world, Machine machine, SplittableRandom random, int cpuCount, MemoryAccount memory) {
@@ -62,8 +64,8 @@ final class NodeProcess implements Loop, Clock, Network {
         clientThreads = computePool((cpuCount + 1) / 2, () -> 0);
         Pool cpu = computePool(costs == null ? cpuCount : 2 * cpuCount - 1, machine::cpuTaskNanos);
         int backgroundThreads = costs == null ? cpuCount : Math.max(1, cpuCount / 2);
-        FairScheduler background = new FairScheduler(
-                computePool(backgroundThreads, machine::backgroundTaskNanos), backgroundThreads, this);
+        backgroundPool = computePool(backgroundThreads, machine::backgroundTaskNanos);
+        FairScheduler background = new FairScheduler(backgroundPool, backgroundThreads, this);
         Pool io = new Pool(IO_THREADS, () -> 0, () -> 0, false);
         Disk disk = new MountedDisk(machine.disk(), this);
         environment = new Environment(
@@ -74,6 +76,11 @@ final class NodeProcess implements Loop, Clock, Network {
         return costs == null
                 ? new Pool(threads, usualTaskNanos, machine::cpuTaskNanos, false)
                 : new Pool(threads, costs::ofTask, () -> 0, true);
+    }
+
+    @Override
+    public OptionalLong backgroundCpuMs() {
+        return OptionalLong.of(backgroundPool.workedMs(0));
     }
 
     Environment environment() {
@@ -268,6 +275,12 @@ final class NodeProcess implements Loop, Clock, Network {
         private final boolean sharesCores;
         private int idleThreads;
 
+        /** Those whose tasks take their time by working, and not by waiting for a core. */
+        private int workingThreads;
+
+        private long workedMs;
+        private long countedAtMs;
+
         Pool(int threads, LongSupplier taskNanos, LongSupplier readingNanos, boolean sharesCores) {
             this.sharesCores = sharesCores;
             this.readingNanos = readingNanos;
@@ -292,6 +305,8 @@ final class NodeProcess implements Loop, Clock, Network {
             }
             idleThreads--;
             running.add(task);
+            int working = equals(backgroundPool) && !machine.starvesBackground() ? 1 : 0;
+            workedMs(working);
             runningPool = this;
             try {
                 spend(taskNanos.getAsLong());
@@ -299,6 +314,7 @@ final class NodeProcess implements Loop, Clock, Network {
                 world.noteBusyFor(billNanos);
                 Runnable end = () -> {
                     idleThreads++;
+                    workedMs(-working);
                     running.remove(task);
                     runNext();
                 };
@@ -312,6 +328,14 @@ final class NodeProcess implements Loop, Clock, Network {
                 runningPool = null;
                 billNanos = 0;
             }
+        }
+
+        /** The CPU time so far. From now on so many more threads are at work. */
+        long workedMs(int moreWorking) {
+            workedMs += workingThreads * (world.nowMs() - countedAtMs);
+            countedAtMs = world.nowMs();
+            workingThreads += moreWorking;
+            return workedMs;
         }
 
         /** A work queue looks idle as soon as its task has run, so its next must wait here until the bill is paid. */

@@ -69,6 +69,7 @@ public final class Controllers implements Control {
         farewells = new Farewells(view, messenger);
         statements = new StatementGate(view, reports, clock);
         reviewAtMs = clock.steadyMs();
+        messenger.on(Starvation.ForksStarved.class, reports::add);
         messenger.on(LeadersReport.class, (from, own) -> {
             reports.add(own.report());
             progress.onLeadersReport(own.report());

@@ -25,8 +25,11 @@ public final class Reports implements Evidence {
     /** The map is never iterated. */
     private record Received(NodeReport report, long atMs, Map<ShardId, NodeReport.ShardProgress> shards) {}
 
+    private record Hunger(long fedPercent, long untilMs) {}
+
     private final Clock clock;
     private final Map<String, Received> byAddress = new HashMap<>();
+    private final Map<String, Hunger> hungers = new HashMap<>();
     private long listeningSinceMs;
 
     Reports(Clock clock) {
@@ -42,6 +45,17 @@ public final class Reports implements Evidence {
         Map<ShardId, NodeReport.ShardProgress> shards = new HashMap<>();
         report.health().shards().forEach(progress -> shards.put(progress.shard(), progress));
         byAddress.put(report.address(), new Received(report, clock.steadyMs(), shards));
+    }
+
+    /** It holds until the node's next word is overdue. */
+    void add(String address, Starvation.ForksStarved starved) {
+        hungers.put(address, new Hunger(starved.fedPercent(), clock.steadyMs() + 3 * Starvation.SPAN_MS));
+    }
+
+    @Override
+    public long forksFedPercent() {
+        hungers.values().removeIf(hunger -> hunger.untilMs() < clock.steadyMs());
+        return hungers.values().stream().mapToLong(Hunger::fedPercent).reduce(100, Math::min);
     }
 
     @Override

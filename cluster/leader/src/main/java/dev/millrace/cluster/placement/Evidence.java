@@ -32,6 +32,11 @@ public interface Evidence {
                 .toList();
     }
 
+    /** Of the CPU time that forks want, what they get on the node that gives them least. Any node may fold for a fork. */
+    default long forksFedPercent() {
+        return 100;
+    }
+
     default Accounts accountsOf(Member member) {
         return Accounts.UNKNOWN;
     }

@@ -21,12 +21,19 @@ final class Laggards {
     /** Work that will be done within this is worth waiting for. */
     private static final long SOON_MS = 120_000;
 
+    /** DROP must end a query's work however busy the machines stay. */
+    private static final long LONGEST_STARVED_MS = 600_000;
+
     /** The time for which this leader has seen a fork late. */
     private static final class Spell {
         long lastedMs;
 
         /** The part of it in which the founding shards kept up. */
         long aloneMs;
+
+        // The same two, and the laps, count time only as far as forks got the CPU that they wanted in it.
+        long fedMs;
+        long fedAloneMs;
 
         long through;
 
@@ -39,11 +46,14 @@ final class Laggards {
             lapFrom = through;
         }
 
-        void extend(long gapMs, boolean isAlone, long newThrough) {
+        void extend(long gapMs, long fedPercent, boolean isAlone, long newThrough) {
             lastedMs += gapMs;
             aloneMs += isAlone ? gapMs : 0;
+            long fedGapMs = lastedMs > LONGEST_STARVED_MS ? gapMs : gapMs * fedPercent / 100;
+            fedMs += fedGapMs;
+            fedAloneMs += isAlone ? fedGapMs : 0;
             through = Math.max(through, newThrough);
-            lapMs += gapMs;
+            lapMs += fedGapMs;
             if (lapMs >= LATE_ALONE_MS) {
                 gainedInLastLap = through - lapFrom;
                 lapFrom = through;
@@ -68,6 +78,7 @@ final class Laggards {
         reviewedAt = view.time();
         boolean isAlone =
                 view.shards().stream().filter(shard -> !shard.isForked()).noneMatch(this::isLate);
+        long fedPercent = evidence.forksFedPercent();
         Map<ShardId, Spell> stillLate = new HashMap<>();
         for (ShardId shard : view.shards()) {
             if (shard.isForked() && isLate(shard)) {
@@ -75,7 +86,7 @@ final class Laggards {
                         .mapToLong(progress -> progress.usage().through())
                         .reduce(view.shardMap().floorOf(shard), Math::max);
                 Spell spell = spells.getOrDefault(shard, new Spell(through));
-                spell.extend(gapMs <= LONGEST_GAP_MS ? gapMs : 0, isAlone, through);
+                spell.extend(gapMs <= LONGEST_GAP_MS ? gapMs : 0, fedPercent, isAlone, through);
                 stillLate.put(shard, spell);
             }
         }
@@ -90,7 +101,7 @@ final class Laggards {
     /** Whether it has had its chance to get through this time, and at its present pace will not do so soon. */
     boolean isFarFrom(ShardId fork, long time) {
         Spell spell = spells.get(fork);
-        if (spell == null || (spell.aloneMs < LATE_ALONE_MS && spell.lastedMs < LATE_WITH_OTHERS_MS)) {
+        if (spell == null || (spell.fedAloneMs < LATE_ALONE_MS && spell.fedMs < LATE_WITH_OTHERS_MS)) {
             return false;
         }
         long gainInALap = Math.max(spell.gainedInLastLap, spell.through - spell.lapFrom);

@@ -1,5 +1,7 @@
 package dev.millrace.cluster.runtime;
 
+import java.util.OptionalLong;
+
 /** Safe to read from any thread. */
 public interface Clock {
     /** Epoch milliseconds. It may be wrong, and may jump either way. */
@@ -16,6 +18,11 @@ public interface Clock {
     /** The CPU time that the calling thread has used. Where that is not known, it is all the time that has passed. */
     default long threadCpuNanos() {
         return steadyNanos();
+    }
+
+    /** The CPU time that the threads for background work have used, if that is known. It may read files, so the loop does not call it. */
+    default OptionalLong backgroundCpuMs() {
+        return OptionalLong.empty();
     }
 
     /** Runs the work. Where CPU time is accounted for, it is charged to the part of the node that this class belongs to. */

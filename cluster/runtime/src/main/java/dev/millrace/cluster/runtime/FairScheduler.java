@@ -39,6 +39,7 @@ public final class FairScheduler {
     private static final ThreadLocal<Turn> TURNS = new ThreadLocal<>();
 
     private final Executor pool;
+    private final int threads;
     private final Pace pace;
     private final Clock clock;
     private final long mostPausedBytes;
@@ -71,7 +72,13 @@ public final class FairScheduler {
         this.pool = pool;
         this.pace = pace;
         this.clock = clock;
+        this.threads = threads;
         idleThreads = threads;
+    }
+
+    /** Those that have a task, whether or not the system lets them run. */
+    public synchronized int busyThreads() {
+        return threads - idleThreads;
     }
 
     /** A party gives one task at a time, as a {@link WorkQueue} does. */
