@@ -38,6 +38,10 @@ At level 8 nothing is recalled, and a node of 0.5.0 may restore this build's che
 **A wrong guess.** The steps looked like the whole cause. With them gone, 9,000 idle streams were ready 3 s after the restart. But 9,990 streams with watermarks, queries and a light load still did not recover from a full restart.
 Their profile showed the other rows of the table, and the leader's pass over all streams for each sign of a stall.
 
+With those gone too, that cluster's live heap was 342 MB of 1 GiB, where it had been 610, and its p99 delay 88 ms. It was ready 28 s after a full restart. Those are single runs, with three nodes on eight shared cores.
+
+**What is left.** The view keeps 256 stalls for each stream, which no share counts. For 10,000 streams that were all in use through so many, that works out at about 150 MB.
+
 **Tests.** `ManyStreamsTest` and `IndexedTickTest`.
 
 **Cost.** A node keeps up to 2% of its heap of large ticks, until the cut has passed them.

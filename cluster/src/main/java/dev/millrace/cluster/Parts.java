@@ -1,6 +1,5 @@
 package dev.millrace.cluster;
 
-import dev.millrace.cluster.control.Starvation;
 import dev.millrace.cluster.access.Administration;
 import dev.millrace.cluster.admission.Admission;
 import dev.millrace.cluster.admission.RequestMemory;
@@ -10,6 +9,7 @@ import dev.millrace.cluster.backup.RestoreService;
 import dev.millrace.cluster.consensus.Consensus;
 import dev.millrace.cluster.consensus.RaftConsensus;
 import dev.millrace.cluster.control.Controllers;
+import dev.millrace.cluster.control.Starvation;
 import dev.millrace.cluster.definitions.Outdated;
 import dev.millrace.cluster.definitions.SqlRequests;
 import dev.millrace.cluster.delivery.Delivery;

@@ -1,10 +1,10 @@
 package dev.millrace.server.runtime;
 
-import java.util.OptionalLong;
 import com.sun.management.OperatingSystemMXBean;
 import dev.millrace.cluster.runtime.Clock;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 
 public final class SystemClock implements Clock {

@@ -2,10 +2,6 @@ package dev.millrace.simulator.measured;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.jspecify.annotations.Nullable;
-import java.util.function.BiConsumer;
 import dev.millrace.cluster.view.Spells;
 import dev.millrace.records.Condition;
 import dev.millrace.records.ProducerNumber;
@@ -14,11 +10,14 @@ import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.fleet.Shape;
 import dev.millrace.simulator.world.Machine;
-import dev.millrace.testkit.KnownBug;
 import java.nio.charset.StandardCharsets;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node that serves the stream is silent, which holds the watermark, while every meter goes on reporting to another. */
 final class HeldStateTest {

@@ -5,7 +5,6 @@ import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.engine.table.Table;
 import dev.millrace.records.Schema;
 import dev.millrace.records.wire.ByteReader;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The memory that one table's saved copy takes as it is read. The copy may be from a larger heap, and its size shows only then. */

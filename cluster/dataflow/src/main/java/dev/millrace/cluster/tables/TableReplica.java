@@ -256,7 +256,10 @@ final class TableReplica {
                 node.messenger(),
                 peers.get(0),
                 saver.orderFor(
-                        stream.schema(), wanted -> new TableRequest(stream.id(), cutTime, wanted), this::letGo, () -> !stopped),
+                        stream.schema(),
+                        wanted -> new TableRequest(stream.id(), cutTime, wanted),
+                        this::letGo,
+                        () -> !stopped),
                 saved -> {
                     if (saved == null && room.isShort()) {
                         rest();
@@ -393,7 +396,8 @@ final class TableReplica {
 
     /** On the writer. That takes a second copy for a moment, and the table's changes must not wait until there is room for one. */
     private Table freedIfThereIsRoom(Table before, long horizon) {
-        Table freed = LargeArrays.tryToMake("a table without its old rows", () -> before.forgettingBefore(horizon, true));
+        Table freed =
+                LargeArrays.tryToMake("a table without its old rows", () -> before.forgettingBefore(horizon, true));
         if (freed == null) {
             mayFreeAtMs = nowMs() + NO_ROOM_TO_FREE_RETRY_MS;
         }

@@ -90,7 +90,12 @@ final class TableSaver {
     FileFetch.Order<TableFiles.SavedTable> orderFor(
             Schema schema, Function<Piece.Wanted, Record> requestFor, Runnable makeRoom, BooleanSupplier isWanted) {
         return new FileFetch.Order<>(
-                files.spool(), io, requestFor, makeRoom, (in, mark) -> TableFiles.decode(schema, in, mark, room), isWanted);
+                files.spool(),
+                io,
+                requestFor,
+                makeRoom,
+                (in, mark) -> TableFiles.decode(schema, in, mark, room),
+                isWanted);
     }
 
     /** Call when the table has changed, or was replaced by another node's. */

@@ -58,7 +58,7 @@ final class BacklogPace {
         final Map<Subject, Size> starts = new HashMap<>();
 
         final List<Pile> piles = new ArrayList<>();
-        
+
         /** When its watermark was last seen to move. */
         long movedAt;
 
@@ -102,7 +102,8 @@ final class BacklogPace {
         for (ShardId shard : view.shards()) {
             for (Member member : view.replicaMembers(shard.partition())) {
                 NodeReport.ShardProgress progress = evidence.progressOf(member, shard);
-                usedBytes.merge(member.id(), progress == null ? 0 : progress.usage().stateBytes(), Long::sum);
+                usedBytes.merge(
+                        member.id(), progress == null ? 0 : progress.usage().stateBytes(), Long::sum);
             }
             evidence.standings(shard, view).stream()
                     .map(NodeReport.ShardProgress::usage)
@@ -126,7 +127,9 @@ final class BacklogPace {
     private void beginReview(int streamId, Paced stream) {
         stream.piles.clear();
         stream.trail.put(view.time(), view.nextOffset(streamId));
-        stream.trail.headMap(Math.max(stream.movedAt, view.time() - TRAIL_MS) - TRAIL_MS).clear();
+        stream.trail
+                .headMap(Math.max(stream.movedAt, view.time() - TRAIL_MS) - TRAIL_MS)
+                .clear();
         if (!waits.standsStill(streamId)) {
             stream.starts.clear();
             stream.movedAt = waits.stillSince(streamId);
@@ -167,20 +170,24 @@ final class BacklogPace {
 
     private void add(QueryInfo query, ShardId shard, long bytes, long through) {
         Paced stream = streams.computeIfAbsent(query.registration().streamId(), this::newPaced);
-        Size size = new Size(bytes, Math.max(stream.offsetAt(stream.movedAt), stream.offsetAt(through - through % SECOND)));
+        Size size =
+                new Size(bytes, Math.max(stream.offsetAt(stream.movedAt), stream.offsetAt(through - through % SECOND)));
         // Windows that were due before the watermark stopped may still close, so growth counts from the least size.
         Size start = through == 0
                 ? size
-                : stream.starts.merge(new Subject(shard, query.id()), size, (old, now) -> now.bytes < old.bytes ? now : old);
+                : stream.starts.merge(
+                        new Subject(shard, query.id()), size, (old, now) -> now.bytes < old.bytes ? now : old);
         stream.piles.add(new Pile(query, shard, size, bytesPerRow(query, stream, start, size)));
     }
 
     /** The rows of one delay are waiting at any time. Until as many have been added, it takes all the usual state to be theirs. */
     private double bytesPerRow(QueryInfo query, Paced stream, Size start, Size now) {
-        Watermark rule = view.catalog().stream(query.registration().streamId()).schema().watermark();
+        Watermark rule =
+                view.catalog().stream(query.registration().streamId()).schema().watermark();
         long delayMs = Math.max(SECOND, rule == null ? 0 : rule.delayMs());
         long usualRows = Math.max(1, stream.offsetAt(stream.movedAt) - stream.offsetAt(stream.movedAt - delayMs));
-        double assumed = start.bytes == 0 ? MOST_ASSUMED_BYTES : Math.min(MOST_ASSUMED_BYTES, (double) start.bytes / usualRows);
+        double assumed =
+                start.bytes == 0 ? MOST_ASSUMED_BYTES : Math.min(MOST_ASSUMED_BYTES, (double) start.bytes / usualRows);
         long rows = now.offset - start.offset;
         double measured = (double) (now.bytes - start.bytes) / Math.max(1, rows);
         return rows >= usualRows ? measured : Math.max(assumed, rows == 0 ? 0 : measured);
@@ -197,7 +204,8 @@ final class BacklogPace {
     private long allowance(int streamId, List<Pile> piles, Map<Integer, Long> usedBytes) {
         double allowed = Double.MAX_VALUE;
         Map<Integer, Double> ratesByMember = new HashMap<>();
-        long firstOffset = piles.stream().mapToLong(pile -> pile.size.offset).min().orElseThrow();
+        long firstOffset =
+                piles.stream().mapToLong(pile -> pile.size.offset).min().orElseThrow();
         for (Pile pile : piles) {
             for (Member member : view.replicaMembers(pile.shard.partition())) {
                 NodeReport.ShardProgress progress = member.up() ? evidence.progressOf(member, pile.shard) : null;
@@ -205,14 +213,18 @@ final class BacklogPace {
                     continue;
                 }
                 long roomBytes = progress.usage().roomBytes();
-                long othersBytes = usedBytes.getOrDefault(member.id(), 0L) - progress.usage().stateBytes();
+                long othersBytes = usedBytes.getOrDefault(member.id(), 0L)
+                        - progress.usage().stateBytes();
                 long used = othersBytes + Math.max(progress.usage().stateBytes(), pile.size.bytes);
                 double rate = ratesByMember.merge(member.id(), pile.bytesPerRow, Double::sum);
-                allowed = Math.min(allowed, firstOffset + USABLE * new ShardBudget(1, roomBytes).spareBytes(used) / rate);
+                allowed =
+                        Math.min(allowed, firstOffset + USABLE * new ShardBudget(1, roomBytes).spareBytes(used) / rate);
                 if (!Engine.splitsByKey(pile.query.registration().wholePlan())) {
                     long stateLimit = roomBytes + evidence.accountsOf(member).stateBesideWindows();
-                    long mostBytes = MemoryAccount.mostStateBytes(stateLimit, roomBytes - othersBytes, waits.isHeld(streamId));
-                    allowed = Math.min(allowed, pile.size.offset + (USABLE * mostBytes - pile.size.bytes) / pile.bytesPerRow);
+                    long mostBytes =
+                            MemoryAccount.mostStateBytes(stateLimit, roomBytes - othersBytes, waits.isHeld(streamId));
+                    allowed = Math.min(
+                            allowed, pile.size.offset + (USABLE * mostBytes - pile.size.bytes) / pile.bytesPerRow);
                 }
             }
         }

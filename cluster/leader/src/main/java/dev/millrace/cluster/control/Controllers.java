@@ -16,7 +16,6 @@ import dev.millrace.cluster.view.ClockDoubt;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.Submission;
-import dev.millrace.engine.time.Edition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

@@ -1,13 +1,9 @@
 package dev.millrace.cluster.control;
 
-import dev.millrace.cluster.sequencer.watermarks.SourceWait;
-import org.jspecify.annotations.Nullable;
-import java.util.function.IntFunction;
-import java.util.Comparator;
-import java.util.TreeMap;
 import dev.millrace.cluster.placement.Evidence;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.sequencer.commands.Decision;
+import dev.millrace.cluster.sequencer.watermarks.SourceWait;
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.ticks.ShardBudget;
 import dev.millrace.cluster.view.ClusterView;
@@ -15,15 +11,18 @@ import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.StreamInfo;
-import dev.millrace.cluster.view.WindowClock;
 import dev.millrace.engine.Engine;
 import dev.millrace.engine.FoldCost;
 import dev.millrace.engine.Lane;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The leader's watch on what {@link WatermarkWaits} cost. Records keep coming while no window closes, so state grows until the wait ends. It is cut short
@@ -103,7 +102,8 @@ final class HoldMemory {
         }
         long roomFrom = roomWaitsFrom();
         growths.keySet()
-                .removeIf(subject -> subject.from != (subject.queryId == WHOLE_ROOM ? roomFrom : waitingFrom.getOrDefault(subject.streamId, 0L)));
+                .removeIf(subject -> subject.from
+                        != (subject.queryId == WHOLE_ROOM ? roomFrom : waitingFrom.getOrDefault(subject.streamId, 0L)));
         Set<Integer> toCut = new TreeSet<>();
         if (!waitingFrom.isEmpty()) {
             Map<Integer, Room> rooms = new HashMap<>();
@@ -155,7 +155,8 @@ final class HoldMemory {
                     continue;
                 }
                 int streamId = query.registration().streamId();
-                long bytes = expected(new Subject(member.id(), query.id(), streamId, from), fold.stateBytes(), usage.through());
+                long bytes = expected(
+                        new Subject(member.id(), query.id(), streamId, from), fold.stateBytes(), usage.through());
                 if (bytes > 0 || waits.isHeld(streamId)) {
                     room.awaited.add(streamId);
                     room.through = Math.min(room.through, usage.through());
@@ -176,9 +177,12 @@ final class HoldMemory {
     /** Small folds are not named in reports, so if only they grow, any stream that stands still may be the cause. */
     private void review(Subject whole, Room room, Set<Integer> toCut) {
         if (new ShardBudget(1, room.limitBytes).isFullWith(expected(whole, room.usedBytes, room.through))) {
-            toCut.addAll(room.awaited.isEmpty()
-                    ? waitingFrom.keySet().stream().filter(waits::standsStill).toList()
-                    : room.awaited);
+            toCut.addAll(
+                    room.awaited.isEmpty()
+                            ? waitingFrom.keySet().stream()
+                                    .filter(waits::standsStill)
+                                    .toList()
+                            : room.awaited);
         }
     }
 

@@ -1,6 +1,5 @@
 package dev.millrace.cluster.sequencer;
 
-import dev.millrace.cluster.sequencer.watermarks.SourceWait;
 import dev.millrace.cluster.placement.FloorRule;
 import dev.millrace.cluster.placement.Lookalikes;
 import dev.millrace.cluster.placement.SplitRule;
@@ -31,6 +30,7 @@ import dev.millrace.cluster.sequencer.statements.Vetting;
 import dev.millrace.cluster.sequencer.watermarks.HoldRule;
 import dev.millrace.cluster.sequencer.watermarks.Recovery;
 import dev.millrace.cluster.sequencer.watermarks.Sharing;
+import dev.millrace.cluster.sequencer.watermarks.SourceWait;
 import dev.millrace.cluster.sequencer.watermarks.StatedSources;
 import dev.millrace.cluster.sequencer.watermarks.Watermarks;
 import dev.millrace.cluster.ticks.Envelope;

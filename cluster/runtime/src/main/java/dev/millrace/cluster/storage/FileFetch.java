@@ -99,9 +99,7 @@ public final class FileFetch<T> implements Fetch.Receiver {
 
     private @Nullable T readAndDelete(boolean isSound) {
         SealedFile spool = order.spool();
-        T value = isSound
-                ? spool.readWith(in -> order.reader().apply(in, note))
-                : null;
+        T value = isSound ? spool.readWith(in -> order.reader().apply(in, note)) : null;
         spool.delete();
         return value;
     }

@@ -1,6 +1,5 @@
 package dev.millrace.cluster.sequencer.watermarks;
 
-import java.util.function.LongUnaryOperator;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Outcome;
 import dev.millrace.cluster.view.StreamInfo;
@@ -22,6 +21,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
