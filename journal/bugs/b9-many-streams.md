@@ -38,7 +38,15 @@ At level 8 nothing is recalled, and a node of 0.5.0 may restore this build's che
 **A wrong guess.** The steps looked like the whole cause. With them gone, 9,000 idle streams were ready 3 s after the restart. But 9,990 streams with watermarks, queries and a light load still did not recover from a full restart.
 Their profile showed the other rows of the table, and the leader's pass over all streams for each sign of a stall.
 
-With those gone too, that cluster's live heap was 342 MB of 1 GiB, where it had been 610, and its p99 delay 88 ms. It was ready 28 s after a full restart. Those are single runs, with three nodes on eight shared cores.
+With the table's rows gone, that cluster's live heap was 342 MB of 1 GiB, where it had been 610. These are all three runs since, with three nodes on eight shared cores.
+
+| The cores | p99 delay before the restart | After a full restart |
+|---|---|---|
+| Shared with a build | 88 ms | Results were current in 24 s, and it was ready in 28 s |
+| The same, once stalls reached only the streams that are served | 40 ms | Current in 27 s, and ready in 100 s |
+| That build, with simulations running beside it | 4.2 s | Not ready after 6 minutes |
+
+While the stall of 10,000 served streams lasts, every node still applies several changes a second for each. A node that has too little CPU for that keeps the stall going. One change for all streams would end it.
 
 **What is left.** The view keeps 256 stalls for each stream, which no share counts. For 10,000 streams that were all in use through so many, that works out at about 150 MB.
 

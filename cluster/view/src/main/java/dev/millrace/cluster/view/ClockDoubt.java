@@ -39,15 +39,16 @@ public final class ClockDoubt {
 
     /** The sum of the jumps that no row on time has followed. */
     public long unprovenJumpsMs(int streamId) {
+        if (view.running().lastSkip() == null) {
+            return 0;
+        }
         long onTimeAt = view.spells(streamId).onTimeAt();
-        long since = onTimeAt > 0
-                ? onTimeAt
-                : Math.min(view.catalog().stream(streamId).createdAt(), inheritedSince());
+        long since = onTimeAt > 0 ? onTimeAt : inheritedSince(view.catalog().stream(streamId).createdAt());
         return view.time() - since - view.running().between(since, view.time());
     }
 
     /** A stream that has never had a row on time takes over the doubt of those before it, dropped ones too, unless any has had one since. */
-    private long inheritedSince() {
+    private long inheritedSince(long createdAt) {
         long firstCreatedAt = view.time();
         long lastOnTimeAt = 0;
         for (StreamInfo stream : view.catalog().streams()) {
@@ -56,7 +57,11 @@ public final class ClockDoubt {
                 firstCreatedAt = Math.min(firstCreatedAt, stream.createdAt());
                 lastOnTimeAt = Math.max(lastOnTimeAt, view.spells(stream.id()).onTimeAt());
             }
+            // Each late request asks, and there may be thousands of streams.
+            if (lastOnTimeAt >= createdAt) {
+                return createdAt;
+            }
         }
-        return Math.max(firstCreatedAt, lastOnTimeAt);
+        return Math.min(createdAt, Math.max(firstCreatedAt, lastOnTimeAt));
     }
 }
