@@ -62,15 +62,15 @@ final class WatermarkWaits {
     }
 
     /**
-     * The windows that it then closes are marked. No source is given up in a hold, which may be all that keeps it back. One that is nearer to the
-     * data than to the slowest is still awaited.
+     * The windows that it then closes are marked. Sources are given up together with a hold, whose end would otherwise free nothing. One that is
+     * nearer to the data than to the slowest is still awaited.
      */
     void cut(int streamId, Consumer<Decision> decide) {
         if (hasHoldToCut(streamId)) {
             decide.accept(new Decision.CutHold(streamId));
         }
         SourceWait wait = sourceWaitOf(streamId);
-        if (wait != null && !isHeld(streamId)) {
+        if (wait != null) {
             decide.accept(new Decision.GiveUpSources(streamId, wait.through() + wait.lagMs() / 2));
         }
     }

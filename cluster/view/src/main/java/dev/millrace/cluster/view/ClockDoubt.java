@@ -43,7 +43,9 @@ public final class ClockDoubt {
             return 0;
         }
         long onTimeAt = view.spells(streamId).onTimeAt();
-        long since = onTimeAt > 0 ? onTimeAt : inheritedSince(view.catalog().stream(streamId).createdAt());
+        long since = onTimeAt > 0
+                ? onTimeAt
+                : inheritedSince(view.catalog().stream(streamId).createdAt());
         return view.time() - since - view.running().between(since, view.time());
     }
 
