@@ -21,11 +21,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** A query's work that finds no memory is done again, or in the end stops that query. It ends no node. */
-@Execution(ExecutionMode.CONCURRENT)
 class FullHeapTest {
     private static final int MIB = 1 << 20;
     private static final String COUNT =
