@@ -154,3 +154,4 @@ Each file records one design decision: the problem, what was tried and measured,
 - [whole-second-burst](whole-second-burst.md): The wait at each second, and what makes it worse on busy cores
 - [whole-storm](whole-storm.md): The whole storm, against release 0.1.0
 - [witnesses](witnesses.md): Clients as witnesses of a rollback
+- [where-the-time-goes](where-the-time-goes.md): Where the storm's time goes on 300 machines, and which ones are last

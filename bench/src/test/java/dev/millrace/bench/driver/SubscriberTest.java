@@ -33,6 +33,7 @@ class SubscriberTest {
         }
 
         assertThat(ledger.marks().summary().byKind())
-                .isEqualTo(Map.of("lost", 1L, "late_notice", 1L, "delayed_notice", 1L, "lost_notice", 1L, "rejected_notice", 1L));
+                .isEqualTo(Map.of(
+                        "lost", 1L, "late_notice", 1L, "delayed_notice", 1L, "lost_notice", 1L, "rejected_notice", 1L));
     }
 }
