@@ -12,6 +12,9 @@ The view already listed each member's producers, but only to choose what stayed 
 - A producer leaves a healthy node's list when another node has had a request from it over a second later. A sooner one may be a hedged copy.
 - A stop of the ticks concerns every producer, also one that has yet to be seen. It makes changes for the streams that are served or have a query, and none for the others. One change for all streams would have needed a second clock in every shard.
 
+On real nodes, a frozen node that woke after 25 s marked 6 windows on measured time, though its producers had long left. It listed them again by their stale copies before it had reported, so they counted as having waited all along. A vouch now ends an absence.
+It also put a notice over the whole 25 s, which I put down to fresh requests that it took for old ones. A request whose predecessor has only just been logged is now known not to have waited.
+
 A request at a node outside the list is told by that node (`UnmarkedWaits`), ahead of its rows. The first version told it when the reply was known, so as to leave out duplicates, but a crash between the two would have left it untold.
 It now sends the requests' numbers, and the voters drop the notice if all were already in the log. Otherwise each frozen node would wake to a socket full of hedged copies, and put a notice over its whole absence.
 
@@ -35,6 +38,15 @@ It assumes that a producer sends its rows roughly in order of their stamps, as t
 
 The evidence is read from what the voters keep anyway: the last 64 numbers of each producer, and its last median stamp. The first plan had the leader listen to requests while a node was in doubt. In a large fleet that is always, so it would have
 been on the hot path, and a new leader would have begun with nothing. The only addition is an index of producers by the hash of their ids.
+
+## Marking only what may differ
+
+A window that holds a whole delay has the same rows as without it, but only if they all came. The prototype assumed that, and spared every such window. It is false when a producer gives up on a refused or timed-out request, when a node is declared
+lost, and when a source reports a loss, all of which make the same `RowsDelayed`. So the leader says so afterwards (`DelaysLanded`), from the same evidence: every awaited producer has an id and no hole in its numbers. A hole leaves the last 64 numbers in under a second
+at 100 requests a second, so the table also notes when it forgot one.
+
+The word carries its tick's time, and spares only windows that end later, so a replica that has read ahead gives the same marks as one that has not. The view keeps it, as it does holds, so checkpoints are unchanged and nodes of 0.5.0 can still read them.
+With two pauses of 0.6 s, 14 windows of 20 s are marked where 31 were. Alarms and queries over queries keep the old rule, since their marks travel by other ways. So do plans with any `TIMESTAMP` in them, since a plan does not say which input is `accepted_at`.
 
 ## What was not done
 

@@ -96,6 +96,11 @@ public record RegisteredQuery(
                         || rule.clear().holdMs() > 0);
     }
 
+    /** Whether its windows are its results, and no alarm, sequence or pattern reads them. */
+    public boolean isPlainWindow() {
+        return is(QueryPlan.Windowed.class);
+    }
+
     public boolean findsPatterns() {
         return is(QueryPlan.Matches.class);
     }

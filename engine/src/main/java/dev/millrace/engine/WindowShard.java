@@ -3,6 +3,7 @@ package dev.millrace.engine;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Holds;
+import dev.millrace.engine.time.Landed;
 import dev.millrace.engine.time.RuleChange;
 import dev.millrace.records.Watermark;
 import dev.millrace.records.wire.Bytes;
@@ -89,6 +90,9 @@ public interface WindowShard {
 
     /** Marks the stream's windows on {@code accepted_at} that overlap the span, and holds no alarm back. It comes as a {@link #gap} does. */
     void markDelay(int streamId, Gap span);
+
+    /** Spares the windows that hold these delays whole, where their rows' order and times of arrival do not matter. No checkpoint has it. */
+    void noteLanded(int streamId, Landed delays);
 
     /**
      * Some of the stream's records that were accepted in this span are in no partial. Every window that they could have been in is

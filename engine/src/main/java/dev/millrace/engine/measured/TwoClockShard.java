@@ -21,6 +21,7 @@ import dev.millrace.engine.time.Delays;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Holds;
+import dev.millrace.engine.time.Landed;
 import dev.millrace.engine.time.RuleChange;
 import dev.millrace.engine.window.FoldReader;
 import dev.millrace.engine.window.Room;
@@ -205,6 +206,11 @@ public final class TwoClockShard implements WindowShard {
     @Override
     public void markDelay(int streamId, Gap span) {
         onArrival.markDelay(streamId, span);
+    }
+
+    @Override
+    public void noteLanded(int streamId, Landed delays) {
+        onArrival.noteLanded(streamId, delays);
     }
 
     @Override

@@ -3,6 +3,8 @@ package dev.millrace.engine.time;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 
@@ -14,6 +16,9 @@ public final class Delays {
     public record Saved(int streamId, Gap span) {}
 
     private final Map<Integer, Gaps> byStream = new TreeMap<>();
+    /** By stream, and by {@link Landed#at}. No checkpoint has them, so the owner adds them again. */
+    private final Map<Integer, NavigableMap<Long, Landed>> landings = new TreeMap<>();
+
     private long lastEnd = Long.MIN_VALUE;
 
     /** No later question has an end at or before {@code closedThrough}. */
@@ -24,9 +29,23 @@ public final class Delays {
         lastEnd = Math.max(lastEnd, span.to());
     }
 
+    public void add(int streamId, Landed landed, long closedThrough) {
+        NavigableMap<Long, Landed> own = landings.computeIfAbsent(streamId, id -> new TreeMap<>());
+        own.put(landed.at(), landed);
+        Optional.ofNullable(own.floorKey(closedThrough)).ifPresent(needed -> own.headMap(needed).clear());
+    }
+
+    /** Whether the window holds the whole of each delay that it overlaps, and their rows have landed. */
+    public boolean areLandedIn(int streamId, long start, long end) {
+        NavigableMap<Long, Landed> own = landings.get(streamId);
+        Map.Entry<Long, Landed> last = own == null ? null : own.lowerEntry(end);
+        return last != null && last.getValue().isClearFrom(start) && !overlap(streamId, last.getValue().through(), end);
+    }
+
     /** Forgets those of all other streams. */
     public void keep(IntPredicate streamIds) {
         byStream.keySet().removeIf(streamId -> !streamIds.test(streamId));
+        landings.keySet().removeIf(streamId -> !streamIds.test(streamId));
     }
 
     /** Cheap. If not, no stream has a delay that overlaps a window with this start. */

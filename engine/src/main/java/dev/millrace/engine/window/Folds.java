@@ -7,6 +7,7 @@ import dev.millrace.engine.sharing.FoldIdentity;
 import dev.millrace.engine.sharing.FoldShape;
 import dev.millrace.engine.time.WindowGrid;
 import dev.millrace.records.Invariants;
+import dev.millrace.sql.plan.Arrivals;
 import dev.millrace.sql.plan.QueryPlan;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -58,7 +59,8 @@ final class Folds {
                             identity, rows.layout, commons, cutoff == null || !cutoff.startsBetweenEndsInAZone());
         });
         WindowGrid grid = grids.share(WindowGrid.of(plan), Function.identity());
-        return new StandingQuery(registered, grid, fold, projection, bounds.toLongArray());
+        boolean ignoresArrival = registered.isPlainWindow() && !Arrivals.matterTo(plan);
+        return new StandingQuery(registered, grid, fold, projection, bounds.toLongArray(), ignoresArrival);
     }
 
     void join(StandingQuery query) {

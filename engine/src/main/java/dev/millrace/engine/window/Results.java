@@ -155,7 +155,12 @@ final class Results {
     private boolean hasStallOrLoss(StandingQuery query, long from, long end) {
         return gaps.of(query.id).overlap(from, end)
                 || missed.overlap(query.id, from, end)
-                || (query.projection != null && delays.reachPast(from) && delays.overlap(streamOf(query), from, end));
+                || (query.projection != null && delays.reachPast(from) && isChangedByDelay(query, from, end));
+    }
+
+    private boolean isChangedByDelay(StandingQuery query, long from, long end) {
+        return delays.overlap(streamOf(query), from, end)
+                && !(query.ignoresArrival && delays.areLandedIn(streamOf(query), from, end));
     }
 
     /** Whichever operator made a mark, its strength follows from what the log says of the result's own time. */

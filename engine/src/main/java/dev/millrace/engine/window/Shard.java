@@ -18,6 +18,7 @@ import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Gaps;
 import dev.millrace.engine.time.Holds;
+import dev.millrace.engine.time.Landed;
 import dev.millrace.engine.time.WindowGrid;
 import dev.millrace.records.Invariants;
 import dev.millrace.records.Watermark;
@@ -205,6 +206,10 @@ public final class Shard {
 
     public void skipPartialWindows(long queryId, long through) {
         results.missed.skipPartialWindows(queryId, through);
+    }
+
+    public void noteLanded(int streamId, Landed delays) {
+        results.delays.add(streamId, delays, closedThrough);
     }
 
     public void markDelay(int streamId, Gap span) {

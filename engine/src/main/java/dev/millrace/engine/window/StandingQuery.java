@@ -18,6 +18,9 @@ final class StandingQuery {
     /** Null for an alert, whose rows arrive finished. */
     final @Nullable Projection projection;
 
+    /** See {@link dev.millrace.sql.plan.Arrivals#matterTo}. */
+    final boolean ignoresArrival;
+
     /** The numbers in its HAVING, which the projection has as columns. */
     final long[] bounds;
 
@@ -45,7 +48,8 @@ final class StandingQuery {
     int place;
 
     StandingQuery(
-            RegisteredQuery query, WindowGrid grid, FoldState fold, @Nullable Projection projection, long[] bounds) {
+            RegisteredQuery query, WindowGrid grid, FoldState fold, @Nullable Projection projection, long[] bounds, boolean ignoresArrival) {
+        this.ignoresArrival = ignoresArrival;
         this.bounds = bounds;
         id = query.id();
         startsAt = query.startsAt();

@@ -5,6 +5,7 @@ import dev.millrace.simulator.history.AlarmOrders;
 import dev.millrace.simulator.history.AlarmSpec;
 import dev.millrace.simulator.history.History;
 import dev.millrace.simulator.history.Life;
+import dev.millrace.simulator.history.QuerySpec;
 import dev.millrace.simulator.history.Session;
 import java.util.HashMap;
 import java.util.Map;
@@ -38,7 +39,7 @@ final class Marked implements Promise {
         if (life.spec().window() != null) {
             return alarm != null
                     ? result.restsOnGap() || (window.gap() && history.hasDoubtIn(window.start(), window.end()))
-                    : history.isMarkedIn(life.spec().stream(), Math.max(window.start(), life.startsAt()), window.end());
+                    : mayDiffer(life.spec(), Math.max(window.start(), life.startsAt()), window.end(), history);
         }
         if (history.hasDoubtIn(window.end() - 1, window.end())) {
             return true;
@@ -48,6 +49,10 @@ final class Marked implements Promise {
         }
         boolean hasTimers = alarm != null && (alarm.silence() || alarm.raiseMs() > 0 || alarm.clearMs() > 0);
         return result.restsOnGap() || (hasTimers && holdsRowsUp(history, life, window.end()));
+    }
+
+    private static boolean mayDiffer(QuerySpec query, long from, long to, History history) {
+        return history.hasGapIn(from, to) || (history.isDelayedIn(query.stream(), from, to) && !history.hasLandedIn(query, from, to));
     }
 
     /** Whether the ticks tell of a spell that marks an alarm's timers in the result which ends here. */

@@ -57,6 +57,10 @@ final class NotOurDelay implements Promise {
         if (!wait.request.stream.equals(life.spec().stream()) || wait.to < from || from >= unmarked.end()) {
             return;
         }
+        if (life.spec().ignoresArrival() && from == wait.from && wait.to < unmarked.end()) {
+            // The rows are in the window that they would have been in anyway.
+            return;
+        }
         Supplier<String> what = () -> life.spec().name() + " at " + History.sinceStart(unmarked.end())
                 + " has no mark, though " + wait.request + " waited at " + wait.reply.node() + " from "
                 + History.sinceStart(wait.reply.sentAt()) + " to " + History.sinceStart(wait.to);

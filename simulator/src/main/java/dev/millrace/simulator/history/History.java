@@ -5,6 +5,7 @@ import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.Fork;
 import dev.millrace.cluster.view.StatementResult;
+import dev.millrace.engine.time.Gap;
 import dev.millrace.records.MillraceException;
 import dev.millrace.simulator.fleet.Webhooks;
 import dev.millrace.simulator.world.World;
@@ -16,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -115,6 +117,7 @@ public final class History {
     /** The spans in which, by the ticks, they were delayed for long enough to mark windows. */
     public final List<Change.RowsDelayed> delays = new ArrayList<>();
     /** They cause notices, and no marks. */
+    public final List<Change.DelaysLanded> landings = new ArrayList<>();
     public final List<Change.EarlierDelay> earlierDelays = new ArrayList<>();
 
     /** By name, as the ticks tell them. */
@@ -206,6 +209,23 @@ public final class History {
     /** Whether the ticks give cause to mark a window of this stream. */
     public boolean isMarkedIn(StreamSpec stream, long from, long to) {
         return hasGapIn(from, to) || isDelayedIn(stream, from, to);
+    }
+
+    /** Whether the query's window has the rows that it would have had without the delays in it, and nothing else of theirs shows in its value. */
+    public boolean hasLandedIn(QuerySpec query, long from, long to) {
+        Integer streamId = streamIds.get(query.stream().name());
+        List<Gap> whole = landings.stream()
+                .filter(each -> Objects.equals(streamId, each.streamId()) && each.delays().at() < to)
+                .flatMap(each -> each.delays().spans().stream())
+                .filter(span -> span.from() >= from)
+                .toList();
+        return query.ignoresArrival()
+                && delays.stream()
+                        .filter(delay -> Objects.equals(streamId, delay.streamId()))
+                        .map(Change.RowsDelayed::span)
+                        .filter(delay -> delay.from() < to && delay.to() > from)
+                        .allMatch(delay ->
+                                whole.stream().anyMatch(span -> span.from() <= delay.from() && delay.to() <= span.to()));
     }
 
     public boolean isDelayedIn(StreamSpec stream, long from, long to) {

@@ -67,6 +67,11 @@ public record QuerySpec(
         return sql().replaceFirst(name, name + " WITH (backfill = '" + ms + " ms')");
     }
 
+    /** Whether it has windows whose values depend neither on their rows' order nor on their times. */
+    public boolean ignoresArrival() {
+        return window != null && alarm == null && !readsTable() && window.extras() != Extras.SPREAD_AND_EDGES;
+    }
+
     public boolean readsTable() {
         return join != JoinSpec.NONE || (alarm != null && alarm.expectsTable());
     }

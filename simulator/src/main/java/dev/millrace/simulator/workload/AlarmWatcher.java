@@ -67,6 +67,8 @@ final class AlarmWatcher {
         for (Change change : tick.changes()) {
             if (change instanceof Change.WindowsMarked holdUp) {
                 history.holdUps.add(holdUp);
+            } else if (change instanceof Change.DelaysLanded landed) {
+                history.landings.add(landed);
             } else if (change instanceof Change.EarlierDelay earlier) {
                 history.earlierDelays.add(earlier);
             } else if (change instanceof Change.RowsDelayed delayed) {

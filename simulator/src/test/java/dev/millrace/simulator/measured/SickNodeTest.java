@@ -92,6 +92,17 @@ final class SickNodeTest {
         assertThat(spells().delayedBefore()).isZero();
     }
 
+    @Test
+    void norOneWhoseProducerHasSaidThatItIsDone() {
+        begin(false);
+        ProducerNumber end = new ProducerNumber("meter", 0, new Condition.Stated(SentThrough.END, null, false));
+        send(sick, new ProducerNumber("meter", 0), () -> send(sick, end, Bytes.EMPTY, () -> {}));
+        suffer(Fault.FROZEN, 3_000);
+
+        assertThat(desk.view(index(well)).nextOffset(0)).isOne();
+        assertThat(spells().delayedBefore()).isZero();
+    }
+
     @ParameterizedTest
     @CsvSource({"KILLED, false", "FROZEN, false", "CUT_OFF, false", "KILLED, true", "FROZEN, true"})
     void theWaitEndsOnceEachProducerGetsThroughElsewhere(Fault fault, boolean leads) {
@@ -104,6 +115,20 @@ final class SickNodeTest {
         assertThat(spells().delayedBefore()).isLessThan(desk.now() - 18_000);
         assertThat(desk.view(index(well)).stranded()).isEmpty();
         assertNoMarkAndAPromptAlarm();
+    }
+
+    @Test
+    void norDoesItsReturnCostAMarkOrANoticeThatReachesBack() {
+        begin(false);
+        readWithFailover("meter", PERIOD_MS);
+        readThrough(number -> sick.machine().isPaused() ? well : sick, number -> new ProducerNumber("loyal", number));
+        suffer(Fault.FROZEN, 24_000);
+        long backAt = desk.now();
+        sick.machine().resume();
+        desk.world.runFor(8_000);
+
+        assertThat(spells().markedBefore()).isZero();
+        assertThat(desk.notices("arrival")).noneMatch(notice -> notice.covers(backAt - 10_000));
     }
 
     @ParameterizedTest

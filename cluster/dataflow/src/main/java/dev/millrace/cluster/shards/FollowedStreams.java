@@ -45,6 +45,7 @@ final class FollowedStreams {
             spells.markedTimers().stream()
                     .filter(spell -> spell.until() >= from)
                     .forEach(spell -> windows.markTimers(streamId, spell));
+            spells.landings().forEach(delays -> windows.noteLanded(streamId, delays));
         }
     }
 

@@ -304,6 +304,8 @@ final class TickReader {
             } else if (change instanceof Change.RowsDelayed delayed
                     && (shard.lane().hasWindows() || tick.time() >= ticks.view().rulesChangedAt(Edition.FIFTH))) {
                 windows.markDelay(delayed);
+            } else if (change instanceof Change.DelaysLanded landed) {
+                windows.noteLanded(landed.streamId(), landed.delays());
             } else if (change instanceof Change.Unsealed unsealed) {
                 sealed = unsealed.sealedThrough();
             } else if (change instanceof Change.TailLost lost) {

@@ -26,6 +26,7 @@ import dev.millrace.engine.WindowShard;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Holds;
+import dev.millrace.engine.time.Landed;
 import dev.millrace.records.Watermark;
 import dev.millrace.records.wire.Bytes;
 import java.util.ArrayList;
@@ -251,6 +252,10 @@ final class Windows {
 
     void markDelay(Change.RowsDelayed delayed) {
         step(() -> shard.markDelay(delayed.streamId(), delayed.span()));
+    }
+
+    void noteLanded(int streamId, Landed delays) {
+        step(() -> shard.noteLanded(streamId, delays));
     }
 
     void markLoss(BatchRef batch) {

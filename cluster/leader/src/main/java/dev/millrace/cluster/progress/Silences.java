@@ -78,7 +78,11 @@ final class Silences {
         stalledAt.clear();
     }
 
+    /** One that wakes vouches for its new producers before it reports. Those have not been waiting all the while. */
     void onVouch(Vouch vouch) {
+        if (view.absence(view.member(vouch.memberId())) != null) {
+            reportedAtMs.put(vouch.memberId(), clock.steadyMs());
+        }
         if (vouch.waiting().length > 0) {
             hadUnknownRowsAtMs.put(vouch.memberId(), clock.steadyMs());
         }
@@ -120,7 +124,7 @@ final class Silences {
                 if (isNews(member.address(), overdueMs, time)) {
                     signs.addOverdue(member, overdueMs);
                 }
-            } else if ((state == State.AWAY) != (before != null) && isAwaited) {
+            } else if (isAwaited && (before == null ? state == State.AWAY : state == State.HEARD && keptRows(member))) {
                 // The wait has just run out, or the rows that waited all this time are about to land.
                 signs.add(member, Severity.PAST_BOUND);
             }
@@ -173,6 +177,11 @@ final class Silences {
         return overdueMs(member) > LATE_REPORT_MS
                 && messenger.silenceMs(member.address()) > Doubts.STALLED_MS
                 && !doubts.isClear(member);
+    }
+
+    private boolean keptRows(Member returned) {
+        return !view.waitsOnlyForServingNodes()
+                || view.stranded().stream().anyMatch(rows -> rows.memberId() == returned.id());
     }
 
     private boolean mayHaveRequests(Member silent) {

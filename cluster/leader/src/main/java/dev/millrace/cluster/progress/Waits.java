@@ -10,50 +10,15 @@ import dev.millrace.cluster.view.Patience;
 import dev.millrace.cluster.view.Stranded.Sender;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Submission;
-import dev.millrace.records.Watermark;
-import java.util.HashSet;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
-/**
- * Knows for whom each stream is owed a hold, and lets its watermark run for as long as all of them are <em>keeping up</em>.
- *
- * <p>A producer keeps up if a request of its own, with no hole in the numbers before it, was accepted within the stream's patience, and its
- * stamps are still that far ahead of the watermark. Whatever it has yet to get into the log was sent later, so that is not yet overdue, wherever
- * it lies. This is asked again and again, since the next request may go to the sick node. A producer that states its progress needs none of
- * it, because the stream waits for its word.
- */
+/** Turns each sign into its streams' {@link Wait}s, and tells the log what those find. */
 final class Waits {
-    private static final class Wait {
-        final Watermark rule;
-        final long patienceMs;
-        final long holesFrom;
-
-        /** The members that may be holding its rows up. */
-        final Set<Integer> memberIds = new HashSet<>();
-
-        /** Their producers, each with one member that serves it. One stays until it has both left that member and kept up. */
-        final Map<Sender, Integer> awaited = new LinkedHashMap<>();
-
-        long signAt;
-        boolean hasHadProducers;
-
-        /** It has a producer with no id, whose requests show nothing of each other. */
-        boolean hasUnnamed;
-
-        Wait(Watermark rule, long patienceMs, long holesFrom) {
-            this.rule = rule;
-            this.patienceMs = patienceMs;
-            this.holesFrom = holesFrom;
-        }
-    }
-
     private final ClusterView view;
     private final ProducerProgress producers;
 
@@ -66,7 +31,7 @@ final class Waits {
     private int[] keepingUp = {};
     private long lookedAt;
 
-    /** A hold that was owed by then may be for producers that nobody can name. */
+    /** The last sign, and the wait that it asked for, of rows whose producers nobody can name. */
     private long unknownSignAt;
 
     Waits(ClusterView view, ProducerProgress producers) {
@@ -83,111 +48,86 @@ final class Waits {
 
     void onSubmission(Envelope envelope) {
         Submission submission = envelope.submission();
-        if ((submission instanceof Submission.Stalled stalled ? stalled.sign() : submission)
-                instanceof Submission.HeldUp sign) {
-            Integer streamId = sign.streamId();
-            Member member = memberWith(envelope.incarnation());
-            if (streamId == null || member == null) {
-                unknownSignAt = Math.max(unknownSignAt, view.time() + sign.retryAfterMs());
-            } else {
-                await(streamId, member.id());
-            }
-        } else if (submission instanceof Submission.NodeHeldUp sign
+        Submission bare = submission instanceof Submission.Stalled stalled ? stalled.sign() : submission;
+        if (bare instanceof Submission.HeldUp sign) {
+            onSign(sign, envelope.incarnation());
+        } else if (bare instanceof Submission.LandingLate rows) {
+            onSign(new Submission.HeldUp(rows.streamId(), 0), envelope.incarnation());
+        } else if (bare instanceof Submission.NodeHeldUp sign
                 && sign.memberId() < view.members().size()) {
-            view.streamsServedBy(view.member(sign.memberId())).forEach(stream -> await(stream.id(), sign.memberId()));
+            awaitAllOf(view.member(sign.memberId()));
         }
     }
 
-    private @Nullable Member memberWith(int incarnation) {
-        return view.members().stream()
-                .filter(member -> member.incarnation() == incarnation)
+    private void onSign(Submission.HeldUp sign, int incarnation) {
+        Integer streamId = sign.streamId();
+        Member member = view.members().stream()
+                .filter(each -> each.incarnation() == incarnation)
                 .findAny()
                 .orElse(null);
+        if (streamId == null || member == null) {
+            unknownSignAt = Math.max(unknownSignAt, view.time() + sign.retryAfterMs());
+        } else {
+            await(streamId, member.id(), sign.retryAfterMs() > 0);
+        }
     }
 
     /** For each proposal, with the leader's own signs in it. */
     void review(long time, Signs signs, Consumer<Decision> decide) {
-        if (!view.waitsOnlyForServingNodes()) {
-            return;
-        }
         if (signs.areForAll()) {
-            view.members()
-                    .forEach(member -> view.streamsServedBy(member).forEach(stream -> await(stream.id(), member.id())));
+            view.members().forEach(this::awaitAllOf);
         }
         signs.streamsByMember()
-                .forEach((memberId, streamIds) -> streamIds.forEach(streamId -> await(streamId, memberId)));
+                .forEach((memberId, streamIds) -> streamIds.forEach(streamId -> await(streamId, memberId, false)));
         unknownSignAt = signs.hasUnknownSenders() ? Math.max(unknownSignAt, time) : unknownSignAt;
         if (!waits.isEmpty() && time - lookedAt >= Progress.LOOK_GAP_MS) {
             lookedAt = time;
-            look(time);
+            look(time, decide);
         }
         if (keepingUp.length > 0 && time - unknownSignAt > HoldRule.GRACE_MS + Patience.MOST_MS) {
             decide.accept(new Decision.KeepingUp(keepingUp));
         }
     }
 
-    private void await(int streamId, int memberId) {
-        StreamInfo stream = view.catalog().isLive(streamId) ? view.catalog().stream(streamId) : null;
-        Watermark rule = stream == null ? null : stream.schema().watermark();
-        if (rule == null || rule.isDerived() || !view.waitsOnlyForServingNodes()) {
+    private void awaitAllOf(Member member) {
+        view.streamsServedBy(member).forEach(stream -> await(stream.id(), member.id(), false));
+    }
+
+    private void await(int streamId, int memberId, boolean isOverload) {
+        if (!view.waitsOnlyForServingNodes() || !view.catalog().isLive(streamId)) {
             return;
         }
-        Wait wait = waits.computeIfAbsent(
-                streamId, id -> new Wait(rule, Patience.of(stream), view.time() - HoldRule.GRACE_MS));
-        wait.signAt = view.time();
-        if (wait.memberIds.add(memberId)) {
+        StreamInfo stream = view.catalog().stream(streamId);
+        if (!stream.schema().isDerived()
+                && waits.computeIfAbsent(streamId, id -> new Wait(view, producers, stream))
+                        .onSign(memberId, isOverload)) {
             memberIds.add(memberId);
             lookedAt = 0;
         }
     }
 
-    private void look(long time) {
-        waits.entrySet()
-                .removeIf(each -> view.time() - each.getValue().signAt > HoldRule.GRACE_MS
-                        && view.spells(each.getKey()).heldUntil() <= view.time());
+    private void look(long time, Consumer<Decision> decide) {
+        for (int memberId : memberIds) {
+            for (Sender sender : view.sendersOf(view.member(memberId))) {
+                Wait wait = waits.get(sender.streamId());
+                if (wait != null) {
+                    wait.onServed(sender, memberId);
+                }
+            }
+        }
+        for (Iterator<Wait> all = waits.values().iterator(); all.hasNext(); ) {
+            Wait wait = all.next();
+            if (wait.isOver()) {
+                all.remove();
+                wait.landing(unknownSignAt).ifPresent(decide);
+            }
+        }
         if (waits.isEmpty()) {
             memberIds.clear();
         }
-        memberIds.forEach(memberId -> view.sendersOf(view.member(memberId)).forEach(sender -> add(sender, memberId)));
         keepingUp = waits.entrySet().stream()
-                .filter(each -> isKeepingUp(each.getKey(), each.getValue(), time))
+                .filter(each -> each.getValue().areAllKeepingUp(time))
                 .mapToInt(Map.Entry::getKey)
                 .toArray();
-    }
-
-    private void add(Sender sender, int memberId) {
-        Wait wait = waits.get(sender.streamId());
-        if (wait != null && !wait.hasUnnamed && wait.memberIds.contains(memberId)) {
-            wait.awaited.put(sender, memberId);
-            wait.hasHadProducers = true;
-            wait.hasUnnamed = sender.producer() == Sender.UNNAMED;
-        }
-    }
-
-    private boolean isKeepingUp(int streamId, Wait wait, long time) {
-        if (wait.hasUnnamed || !wait.hasHadProducers) {
-            return false;
-        }
-        Set<Long> stating = producers.statedAt(streamId).keySet();
-        boolean areAll = true;
-        for (Iterator<Map.Entry<Sender, Integer>> all = wait.awaited.entrySet().iterator(); all.hasNext(); ) {
-            Map.Entry<Sender, Integer> each = all.next();
-            Sender sender = each.getKey();
-            if (!stating.contains(sender.producer()) && !isKeepingUp(sender, wait, time)) {
-                areAll = false;
-            } else if (!view.sendersOf(view.member(each.getValue())).contains(sender)) {
-                all.remove();
-            }
-        }
-        return areAll;
-    }
-
-    private boolean isKeepingUp(Sender sender, Wait wait, long time) {
-        long dueBy = time - wait.patienceMs;
-        return producers.unbrokenAt(sender, wait.holesFrom) >= dueBy
-                && producers
-                        .lastOnTime(sender)
-                        .filter(last -> last.at() >= dueBy && last.stamp() - wait.patienceMs >= wait.rule.behind(time))
-                        .isPresent();
     }
 }

@@ -23,6 +23,11 @@ public final class ProducerProgress {
         return numbers.unbrokenAt(sender.producer(), holesFrom);
     }
 
+    /** Whether all that the producer sent between these times is in the log. */
+    public boolean hasLandedAll(Sender sender, long from, long through) {
+        return unbrokenAt(sender, from) >= through && !numbers.hasSkippedSince(sender.producer(), from);
+    }
+
     /** Only for a stream with a watermark. */
     public Optional<Recovery.OnTime> lastOnTime(Sender sender) {
         return watermarks.recovery().lastOnTime(sender.streamId(), sender.producer());

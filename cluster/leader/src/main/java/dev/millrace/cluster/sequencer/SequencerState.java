@@ -631,6 +631,7 @@ public final class SequencerState {
                 membership.groupFounders();
             }
         });
+        cases.on(Decision.Landing.class, holdRule::apply);
         cases.on(Decision.TrimProducers.class, trim -> producers.trimTo(trim.bytes()));
         cases.on(Decision.Room.class, room -> producers.longReplies().trimTo(room.repliesBytes()));
         cases.on(

@@ -8,6 +8,7 @@ import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Patience;
 import dev.millrace.cluster.view.Stranded.Sender;
 import dev.millrace.cluster.view.StreamInfo;
+import dev.millrace.records.Condition;
 import dev.millrace.records.ProducerNumber;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import java.util.LinkedHashMap;
@@ -102,12 +103,24 @@ public final class TimedProducers {
     /** For each request that comes straight from a client. */
     public void note(String streamName, @Nullable ProducerNumber number) {
         if (number != null && number.bringsNoRows()) {
+            if (number.condition() instanceof Condition.Stated stated && stated.through().isEnd()) {
+                forget(streamName, ProducerNumber.hashOf(number.producerId()));
+            }
             return;
         }
         long producer = Sender.producerOf(number);
         long sequence = number == null || producer == Sender.UNNAMED ? 0 : number.sequence();
         if (!noteIfKnown(streamName, producer, sequence) && unresolvedAtMs.size() < MOST_UNRESOLVED) {
             unresolvedAtMs.put(new Unresolved(streamName, producer), clock.steadyMs());
+        }
+    }
+
+    private void forget(String streamName, long producer) {
+        StreamInfo stream = view.catalog().findStream(streamName);
+        if (stream != null) {
+            Sender sender = new Sender(stream.id(), producer);
+            habits.remove(sender);
+            newcomers.remove(sender);
         }
     }
 

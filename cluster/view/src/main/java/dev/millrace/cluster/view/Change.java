@@ -4,6 +4,7 @@ import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Holds;
+import dev.millrace.engine.time.Landed;
 import dev.millrace.records.Name;
 import dev.millrace.records.Schema;
 import dev.millrace.records.wire.Bytes;
@@ -116,7 +117,8 @@ public sealed interface Change
                 Change.RowsRejected,
                 Change.LossWitnessed,
                 Change.RetentionLengthened,
-                Change.JoinsExpired {
+                Change.JoinsExpired,
+                Change.DelaysLanded {
     /** Up to the tick with this time, the log is judged by the edition before. In a new cluster that is the first tick. */
     interface NewRules {
         Edition edition();
@@ -307,6 +309,9 @@ public sealed interface Change
 
     /** In this span the cluster delays some of the stream's rows, or they land. That distorts its windows on {@code accepted_at}. */
     record RowsDelayed(int streamId, Gap span) implements Change, OfStream {}
+
+    /** From {@link Edition#NINTH}. Its time is this tick's. */
+    record DelaysLanded(int streamId, Landed delays) implements Change, OfStream {}
 
     /** The stream's last stall began with this span. Its windows have closed, so it marks none, and is only told in a notice. */
     record EarlierDelay(int streamId, Gap span) implements Change {}

@@ -3,7 +3,10 @@ package dev.millrace.cluster.view;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Holds;
+import dev.millrace.engine.time.Landed;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +27,10 @@ public final class Spells {
     private @Nullable Gap lastDelay;
     private Change.@Nullable HoldOwed owed;
     private long onTimeAt;
+
+    /** Oldest first, from the last one before the cut. */
+    private final Deque<Landed> landings = new ArrayDeque<>(0);
+
     private Lateness lateness = Lateness.NONE;
 
     /** The last few, oldest first. */
@@ -103,6 +110,18 @@ public final class Spells {
         return lastDelay;
     }
 
+    /** All that a shard may need, since no checkpoint has them. */
+    public List<Landed> landings() {
+        return List.copyOf(landings);
+    }
+
+    void apply(Change.DelaysLanded landed, long cutTime) {
+        landings.add(landed.delays());
+        while (landings.stream().skip(1).anyMatch(next -> next.at() <= cutTime)) {
+            landings.remove();
+        }
+    }
+
     long onTimeAt() {
         return onTimeAt;
     }
@@ -174,6 +193,7 @@ public final class Spells {
             changes.add(new Change.LatenessChanged(streamId, lateness));
         }
         changes.addAll(heldBack);
+        landings.forEach(delays -> changes.add(new Change.DelaysLanded(streamId, delays)));
         return changes;
     }
 }

@@ -135,7 +135,7 @@ public sealed interface Submission
     /**
      * From the ninth edition. Rows that are about to land have been held up through this span, and no mark says so.
      *
-     * @param requests if there are any, and all were in the log by the span's end, they were only copies and nothing has waited
+     * @param requests if there are any, the voters may find by these numbers that none has waited after all
      */
     record LandingLate(int streamId, Gap waited, List<ProducerNumber> requests) implements Submission {}
 

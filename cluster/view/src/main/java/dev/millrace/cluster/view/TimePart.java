@@ -68,6 +68,9 @@ final class TimePart implements ViewPart {
             perhapsOwed.add(owed.streamId());
         });
         changes.on(Change.MoveHeldBack.class, move -> spellsOf(move.streamId()).apply(move));
+        changes.on(
+                Change.DelaysLanded.class,
+                landed -> spellsOf(landed.streamId()).apply(landed, view.backfills().earliestCut()));
         changes.ignore(Change.ProducersBehind.class);
         changes.ignore(Change.StreamRecalled.class);
     }

@@ -83,6 +83,10 @@ public final class ProducerTable {
         final String id;
         long lastRequestAt;
         long forgottenThrough = -1;
+
+        /** When a number that it had skipped last became too old to use. Only a leader asks, of its own term, so no snapshot has it. */
+        long forgotHoleAt;
+
         long[] entries = new long[0];
         List<SqlReply> sqlReplies = List.of();
 
@@ -257,6 +261,12 @@ public final class ProducerTable {
             }
         }
         return unbrokenAt;
+    }
+
+    /** Whether the producer has since then gone on without some request for good. */
+    public boolean hasSkippedSince(long idHash, long time) {
+        Producer producer = byHash.get(idHash);
+        return producer == null || producer.forgotHoleAt >= time;
     }
 
     /** {@link Long#MAX_VALUE} if the request is not in the log, and 0 if it is too old ever to enter it. */
@@ -434,7 +444,9 @@ public final class ProducerTable {
             producer.overwrite(at, entry);
             return;
         }
-        producer.forgottenThrough = Math.min(entry[SEQUENCE], producer.entries[producer.first + SEQUENCE]);
+        long lowest = Math.min(entry[SEQUENCE], producer.entries[producer.first + SEQUENCE]);
+        producer.forgotHoleAt = lowest == producer.forgottenThrough + 1 ? producer.forgotHoleAt : producer.lastRequestAt;
+        producer.forgottenThrough = lowest;
         if (!producer.sqlReplies.isEmpty()) {
             producer.sqlReplies.stream()
                     .filter(sql -> sql.sequence() <= producer.forgottenThrough)

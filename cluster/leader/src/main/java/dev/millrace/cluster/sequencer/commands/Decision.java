@@ -6,6 +6,8 @@ import dev.millrace.cluster.view.Outcome;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.Gap;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What the leader concludes from reports, which the other voters never see. Stored by position. */
@@ -38,7 +40,8 @@ public sealed interface Decision
                 Decision.StreamsHeldUp,
                 Decision.KeepingUp,
                 Decision.GiveUpSources,
-                Decision.RowsAllowed {
+                Decision.RowsAllowed,
+                Decision.Landing {
     /** Only release 0.1.0 admitted a {@code reservist}. */
     record Admit(String address, String rack, long startId, boolean reservist) implements Decision {}
 
@@ -110,6 +113,9 @@ public sealed interface Decision
 
     /** From the ninth edition. The producers that these streams' holds are for are getting through, so this tick lets their watermarks run. */
     record KeepingUp(int[] streamIds) implements Decision {}
+
+    /** From the ninth edition. Makes a {@link Change.DelaysLanded}. */
+    record Landing(int streamId, long since, List<Gap> spans) implements Decision {}
 
     /** A stall may have begun this long before the tick, so the windows since are to stay open. */
     record Doubt(long ms) implements Decision {}

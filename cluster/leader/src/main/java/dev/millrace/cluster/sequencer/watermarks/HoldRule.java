@@ -17,6 +17,7 @@ import dev.millrace.engine.Lane;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Holds;
+import dev.millrace.engine.time.Landed;
 import dev.millrace.records.Condition;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.Watermark;
@@ -130,7 +131,7 @@ public final class HoldRule {
                 view.streamsServedBy(view.member(sign.memberId()))
                         .forEach(stream -> noteSign(stream, severity, proposal, time));
             } else if (envelope.submission() instanceof Submission.LandingLate rows && isLive(rows.streamId())) {
-                noteLanding(view.catalog().stream(rows.streamId()), rows, time);
+                noteLateLanding(view.catalog().stream(rows.streamId()), rows, time);
             } else if (envelope.submission() instanceof Submission.LateAsUsual usual) {
                 noteLateness(usual, time);
             } else if (envelope.submission() instanceof Submission.Behind behind && isLive(behind.streamId())) {
@@ -168,6 +169,14 @@ public final class HoldRule {
         }
     }
 
+    /** Comes once the view has the tick's time. */
+    public void apply(Decision.Landing landing) {
+        if (isLive(landing.streamId())) {
+            Landed delays = new Landed(view.time(), landing.since(), landing.spans());
+            make.accept(new Change.DelaysLanded(landing.streamId(), delays));
+        }
+    }
+
     /** A stream that no node serves and no query reads has neither rows to wait for nor windows to mark. */
     private Stream<StreamInfo> streamsInUse() {
         return view.catalog().liveStreams().stream()
@@ -188,11 +197,9 @@ public final class HoldRule {
     }
 
     /** The windows that lacked the rows have closed, so only a notice reaches back to them. Those that get the rows are marked. */
-    private void noteLanding(StreamInfo stream, Submission.LandingLate rows, long time) {
-        if (!rows.requests().isEmpty()
-                && rows.requests().stream()
-                        .allMatch(number ->
-                                acceptedAt.applyAsLong(number) < rows.waited().to())) {
+    private void noteLateLanding(StreamInfo stream, Submission.LandingLate rows, long time) {
+        Set<ProducerNumber> requests = Set.copyOf(rows.requests());
+        if (!requests.isEmpty() && requests.stream().noneMatch(number -> mayHaveWaited(number, requests, rows.waited()))) {
             return;
         }
         markDelay(stream, until(time, 0));
@@ -200,6 +207,16 @@ public final class HoldRule {
         if (takesRecords(stream) && from < view.sealedThrough()) {
             make.accept(new Change.EarlierDelay(stream.id(), new Gap(from, view.sealedThrough())));
         }
+    }
+
+    /** Not if it is a copy of one in the log, or follows one that has only just got there. If it follows one of the others, that decides. */
+    private boolean mayHaveWaited(ProducerNumber number, Set<ProducerNumber> others, Gap span) {
+        if (acceptedAt.applyAsLong(number) < span.to()) {
+            return false;
+        }
+        ProducerNumber previous = new ProducerNumber(number.producerId(), number.sequence() - 1);
+        long previousAt = acceptedAt.applyAsLong(previous);
+        return previousAt == Long.MAX_VALUE ? !others.contains(previous) : previousAt < span.to() - Patience.STALL_MS;
     }
 
     private boolean isStall(Decision.AllHeldUp all) {

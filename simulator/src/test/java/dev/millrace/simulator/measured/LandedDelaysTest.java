@@ -1,0 +1,122 @@
+package dev.millrace.simulator.measured;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.cluster.delivery.Cursor;
+import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.engine.time.Gap;
+import dev.millrace.records.ProducerNumber;
+import dev.millrace.records.text.RecordFormat;
+import dev.millrace.records.wire.Bytes;
+import dev.millrace.simulator.check.Repeatable;
+import dev.millrace.simulator.fleet.Host;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A meter's node pauses twice, inside long windows on {@code accepted_at}. */
+final class LandedDelaysTest {
+    private static final String WINDOWS = " FROM HOP(s, accepted_at, INTERVAL '1 s', INTERVAL '20 s') ";
+    private static final Bytes ROW = Bytes.of("{\"kw\":1}".getBytes(StandardCharsets.UTF_8));
+
+    private final Desk desk = new Desk("CREATE STREAM s (kw BIGINT); CREATE TABLE t (kw BIGINT PRIMARY KEY);"
+            + "INSERT INTO t VALUES (1);"
+            + ("CREATE QUERY total AS SELECT SUM(kw) AS kw" + WINDOWS + "GROUP BY window_end;")
+            + ("CREATE QUERY ordered AS SELECT LAST_VALUE(kw) AS kw" + WINDOWS + "GROUP BY window_end;")
+            + ("CREATE QUERY timed AS SELECT MAX(accepted_at) AS newest" + WINDOWS + "GROUP BY window_end;")
+            + ("CREATE QUERY joined AS SELECT COUNT(*) AS n" + WINDOWS + "JOIN t USING (kw) GROUP BY window_end"));
+
+    private Host entry;
+    private long begunAt;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void onlyWindowsThatBeginOrEndInADelayAreMarked(boolean restarts) {
+        pauseTwice(number -> new ProducerNumber("meter", number));
+        List<Gap> delays = delays();
+        if (restarts) {
+            desk.world.runFor(8_000);
+            desk.fleet.hosts().stream().filter(host -> !host.equals(entry)).limit(1).forEach(host -> host.machine().kill());
+        }
+        desk.world.runFor(22_000);
+
+        assertThat(delays).hasSize(2);
+        for (Host host : desk.fleet.hosts()) {
+            List<ResultLine.Window> windows = Desk.only(ResultLine.Window.class, desk.followOn(host, new Cursor("total", 0L)));
+            assertThat(windows)
+                    .filteredOn(window -> window.start() >= begunAt && window.start() < delays.get(1).to())
+                    .anyMatch(window -> !window.gap() && delays.stream().allMatch(delay -> overlaps(window, delay)))
+                    .allMatch(window -> window.gap() == delays.stream().anyMatch(delay -> cuts(window, delay)))
+                    .allMatch(window -> window.gap() || Desk.valuesOf(window).equals(List.of(200L)));
+        }
+        List.of("ordered", "timed", "joined").forEach(this::assertEveryOverlapIsMarked);
+    }
+
+    @Test
+    void allAreIfTheMeterHasNoId() {
+        pauseTwice(number -> null);
+        assertEveryOverlapIsMarked("total");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {100, 10})
+    void orIfItsNumbersShowThatARequestNeverCame(long periodMs) {
+        begin(periodMs, number -> entry.machine().isPaused() && number % 5 == 0 ? null : new ProducerNumber("meter", number), true);
+        pause();
+        assertEveryOverlapIsMarked("total");
+    }
+
+    private void assertEveryOverlapIsMarked(String name) {
+        assertThat(Desk.only(ResultLine.Window.class, desk.follow(new Cursor(name, 0L))))
+                .as(name)
+                .filteredOn(window -> delays().stream().anyMatch(delay -> overlaps(window, delay)))
+                .hasSizeGreaterThan(6)
+                .allMatch(ResultLine.Window::gap);
+    }
+
+    private static boolean overlaps(ResultLine.Window window, Gap delay) {
+        return delay.from() < window.end() && window.start() < delay.to();
+    }
+
+    /** One that ends with the delay closes before the log can say that it has landed. */
+    private static boolean cuts(ResultLine.Window window, Gap delay) {
+        return overlaps(window, delay) && (delay.from() < window.start() || delay.to() >= window.end());
+    }
+
+    private List<Gap> delays() {
+        return List.copyOf(desk.view(desk.fleet.hosts().indexOf(entry)).shortfalls().delays().get(0));
+    }
+
+    private void pauseTwice(LongFunction<@Nullable ProducerNumber> numbers) {
+        begin(100, numbers, false);
+        pause();
+        pause();
+    }
+
+    private void begin(long periodMs, LongFunction<@Nullable ProducerNumber> numbers, boolean dropsUnnumbered) {
+        Repeatable.watch(desk.fleet);
+        String leader = desk.status().leader();
+        entry = desk.fleet.hosts().stream().filter(host -> !host.address().equals(leader)).findFirst().orElseThrow();
+        long[] sent = {0};
+        desk.world.runFor(1_020 - desk.now() % 1_000);
+        begunAt = desk.now();
+        desk.world.every(periodMs, () -> {
+            ProducerNumber number = numbers.apply(sent[0]++);
+            if (number != null || !dropsUnnumbered) {
+                desk.fleet.call("ingest", entry, node -> node.ingest("s", RecordFormat.NDJSON, ROW, number), ack -> {}, error -> {});
+            }
+        });
+        desk.world.runFor(21_300);
+    }
+
+    private void pause() {
+        entry.machine().pause();
+        desk.world.runFor(600);
+        entry.machine().resume();
+        desk.world.runFor(7_400);
+    }
+}
