@@ -204,7 +204,9 @@ public final class HoldRule {
         }
         markDelay(stream, until(time, 0));
         long from = Math.max(rows.waited().from(), stream.createdAt());
-        if (takesRecords(stream) && from < view.sealedThrough()) {
+        // A node that has just woken has yet to hear that its stall was marked.
+        boolean isTold = recovery.isStalledSince(stream.id(), from + Patience.STALL_MS, time);
+        if (takesRecords(stream) && from < view.sealedThrough() && !isTold) {
             make.accept(new Change.EarlierDelay(stream.id(), new Gap(from, view.sealedThrough())));
         }
     }

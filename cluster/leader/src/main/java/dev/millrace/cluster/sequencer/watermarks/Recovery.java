@@ -114,6 +114,12 @@ public final class Recovery {
         return stall != null && time < stall.until();
     }
 
+    /** The same, and that stall had begun by the earlier time. */
+    boolean isStalledSince(int streamId, long from, long time) {
+        Stall stall = stalls.get(streamId);
+        return stall != null && stall.from() <= from && time < stall.until();
+    }
+
     /** For the cluster's status. */
     List<String> problems(LongFunction<Optional<String>> idOf) {
         return Stream.concat(producersBehind(idOf), longMarks()).toList();
