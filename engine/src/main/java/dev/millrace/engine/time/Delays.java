@@ -32,14 +32,17 @@ public final class Delays {
     public void add(int streamId, Landed landed, long closedThrough) {
         NavigableMap<Long, Landed> own = landings.computeIfAbsent(streamId, id -> new TreeMap<>());
         own.put(landed.at(), landed);
-        Optional.ofNullable(own.floorKey(closedThrough)).ifPresent(needed -> own.headMap(needed).clear());
+        Optional.ofNullable(own.floorKey(closedThrough))
+                .ifPresent(needed -> own.headMap(needed).clear());
     }
 
     /** Whether the window holds the whole of each delay that it overlaps, and their rows have landed. */
     public boolean areLandedIn(int streamId, long start, long end) {
         NavigableMap<Long, Landed> own = landings.get(streamId);
         Map.Entry<Long, Landed> last = own == null ? null : own.lowerEntry(end);
-        return last != null && last.getValue().isClearFrom(start) && !overlap(streamId, last.getValue().through(), end);
+        return last != null
+                && last.getValue().isClearFrom(start)
+                && !overlap(streamId, last.getValue().through(), end);
     }
 
     /** Forgets those of all other streams. */

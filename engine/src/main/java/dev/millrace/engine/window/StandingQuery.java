@@ -48,7 +48,12 @@ final class StandingQuery {
     int place;
 
     StandingQuery(
-            RegisteredQuery query, WindowGrid grid, FoldState fold, @Nullable Projection projection, long[] bounds, boolean ignoresArrival) {
+            RegisteredQuery query,
+            WindowGrid grid,
+            FoldState fold,
+            @Nullable Projection projection,
+            long[] bounds,
+            boolean ignoresArrival) {
         this.ignoresArrival = ignoresArrival;
         this.bounds = bounds;
         id = query.id();

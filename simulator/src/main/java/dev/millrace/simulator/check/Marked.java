@@ -52,7 +52,8 @@ final class Marked implements Promise {
     }
 
     private static boolean mayDiffer(QuerySpec query, long from, long to, History history) {
-        return history.hasGapIn(from, to) || (history.isDelayedIn(query.stream(), from, to) && !history.hasLandedIn(query, from, to));
+        return history.hasGapIn(from, to)
+                || (history.isDelayedIn(query.stream(), from, to) && !history.hasLandedIn(query, from, to));
     }
 
     /** Whether the ticks tell of a spell that marks an alarm's timers in the result which ends here. */

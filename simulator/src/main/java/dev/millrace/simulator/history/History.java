@@ -118,6 +118,7 @@ public final class History {
     public final List<Change.RowsDelayed> delays = new ArrayList<>();
     /** They cause notices, and no marks. */
     public final List<Change.DelaysLanded> landings = new ArrayList<>();
+
     public final List<Change.EarlierDelay> earlierDelays = new ArrayList<>();
 
     /** By name, as the ticks tell them. */
@@ -215,7 +216,8 @@ public final class History {
     public boolean hasLandedIn(QuerySpec query, long from, long to) {
         Integer streamId = streamIds.get(query.stream().name());
         List<Gap> whole = landings.stream()
-                .filter(each -> Objects.equals(streamId, each.streamId()) && each.delays().at() < to)
+                .filter(each -> Objects.equals(streamId, each.streamId())
+                        && each.delays().at() < to)
                 .flatMap(each -> each.delays().spans().stream())
                 .filter(span -> span.from() >= from)
                 .toList();
@@ -224,8 +226,8 @@ public final class History {
                         .filter(delay -> Objects.equals(streamId, delay.streamId()))
                         .map(Change.RowsDelayed::span)
                         .filter(delay -> delay.from() < to && delay.to() > from)
-                        .allMatch(delay ->
-                                whole.stream().anyMatch(span -> span.from() <= delay.from() && delay.to() <= span.to()));
+                        .allMatch(delay -> whole.stream()
+                                .anyMatch(span -> span.from() <= delay.from() && delay.to() <= span.to()));
     }
 
     public boolean isDelayedIn(StreamSpec stream, long from, long to) {

@@ -40,15 +40,20 @@ final class LandedDelaysTest {
         List<Gap> delays = delays();
         if (restarts) {
             desk.world.runFor(8_000);
-            desk.fleet.hosts().stream().filter(host -> !host.equals(entry)).limit(1).forEach(host -> host.machine().kill());
+            desk.fleet.hosts().stream()
+                    .filter(host -> !host.equals(entry))
+                    .limit(1)
+                    .forEach(host -> host.machine().kill());
         }
         desk.world.runFor(22_000);
 
         assertThat(delays).hasSize(2);
         for (Host host : desk.fleet.hosts()) {
-            List<ResultLine.Window> windows = Desk.only(ResultLine.Window.class, desk.followOn(host, new Cursor("total", 0L)));
+            List<ResultLine.Window> windows =
+                    Desk.only(ResultLine.Window.class, desk.followOn(host, new Cursor("total", 0L)));
             assertThat(windows)
-                    .filteredOn(window -> window.start() >= begunAt && window.start() < delays.get(1).to())
+                    .filteredOn(window -> window.start() >= begunAt
+                            && window.start() < delays.get(1).to())
                     .anyMatch(window -> !window.gap() && delays.stream().allMatch(delay -> overlaps(window, delay)))
                     .allMatch(window -> window.gap() == delays.stream().anyMatch(delay -> cuts(window, delay)))
                     .allMatch(window -> window.gap() || Desk.valuesOf(window).equals(List.of(200L)));
@@ -65,7 +70,10 @@ final class LandedDelaysTest {
     @ParameterizedTest
     @ValueSource(longs = {100, 10})
     void orIfItsNumbersShowThatARequestNeverCame(long periodMs) {
-        begin(periodMs, number -> entry.machine().isPaused() && number % 5 == 0 ? null : new ProducerNumber("meter", number), true);
+        begin(
+                periodMs,
+                number -> entry.machine().isPaused() && number % 5 == 0 ? null : new ProducerNumber("meter", number),
+                true);
         pause();
         assertEveryOverlapIsMarked("total");
     }
@@ -88,7 +96,10 @@ final class LandedDelaysTest {
     }
 
     private List<Gap> delays() {
-        return List.copyOf(desk.view(desk.fleet.hosts().indexOf(entry)).shortfalls().delays().get(0));
+        return List.copyOf(desk.view(desk.fleet.hosts().indexOf(entry))
+                .shortfalls()
+                .delays()
+                .get(0));
     }
 
     private void pauseTwice(LongFunction<@Nullable ProducerNumber> numbers) {
@@ -100,14 +111,22 @@ final class LandedDelaysTest {
     private void begin(long periodMs, LongFunction<@Nullable ProducerNumber> numbers, boolean dropsUnnumbered) {
         Repeatable.watch(desk.fleet);
         String leader = desk.status().leader();
-        entry = desk.fleet.hosts().stream().filter(host -> !host.address().equals(leader)).findFirst().orElseThrow();
+        entry = desk.fleet.hosts().stream()
+                .filter(host -> !host.address().equals(leader))
+                .findFirst()
+                .orElseThrow();
         long[] sent = {0};
         desk.world.runFor(1_020 - desk.now() % 1_000);
         begunAt = desk.now();
         desk.world.every(periodMs, () -> {
             ProducerNumber number = numbers.apply(sent[0]++);
             if (number != null || !dropsUnnumbered) {
-                desk.fleet.call("ingest", entry, node -> node.ingest("s", RecordFormat.NDJSON, ROW, number), ack -> {}, error -> {});
+                desk.fleet.call(
+                        "ingest",
+                        entry,
+                        node -> node.ingest("s", RecordFormat.NDJSON, ROW, number),
+                        ack -> {},
+                        error -> {});
             }
         });
         desk.world.runFor(21_300);

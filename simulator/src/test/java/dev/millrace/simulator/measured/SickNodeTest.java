@@ -204,6 +204,20 @@ final class SickNodeTest {
     }
 
     @Test
+    void aNodeThatStartsAgainTellsOfNoWaitFromBeforeItsEnd() {
+        begin(false);
+        desk.world.runFor(8_000);
+        readThrough(number -> sick, number -> null);
+        suffer(Fault.KILLED, 8_000);
+        long killedAt = desk.now() - 8_000;
+        desk.fleet.hosts().forEach(host -> host.machine().disk().setLatencyMicros(20_000, 100));
+        sick.release();
+        desk.world.runFor(10_000);
+
+        assertThat(desk.notices("arrival")).isNotEmpty().allMatch(notice -> notice.from() > killedAt - 500);
+    }
+
+    @Test
     void aNodeThatKeepsPausingIsNamedThoughItServesNobody() {
         begin(false);
         suffer(Fault.STUTTERING, 14_000);

@@ -107,7 +107,8 @@ final class Wait {
         return producers.unbrokenAt(sender, begunAt - HoldRule.GRACE_MS) >= time - patienceMs
                 && producers
                         .lastOnTime(sender)
-                        .filter(last -> last.at() >= time - patienceMs && last.stamp() - patienceMs >= rule.behind(time))
+                        .filter(last ->
+                                last.at() >= time - patienceMs && last.stamp() - patienceMs >= rule.behind(time))
                         .isPresent();
     }
 

@@ -315,10 +315,7 @@ public final class HoldUps {
                 tell(new Topic(Scope.UNSEEN, true), 0);
             }
         }
-        if (isPromptSince(checkedAtMs, nowMs)) {
-            promptAtMs = nowMs;
-            unmarked.noteTime();
-        }
+        promptAtMs = isPromptSince(checkedAtMs, nowMs) ? nowMs : promptAtMs;
         pauses.onRunAfter(ticks.self() == null ? 0 : nowMs - checkedAtMs - CHECK_GAP_MS);
         checkedAtMs = nowMs;
         unanswered.removeIf(request -> request.isOver);

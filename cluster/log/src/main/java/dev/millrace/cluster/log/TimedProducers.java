@@ -103,7 +103,8 @@ public final class TimedProducers {
     /** For each request that comes straight from a client. */
     public void note(String streamName, @Nullable ProducerNumber number) {
         if (number != null && number.bringsNoRows()) {
-            if (number.condition() instanceof Condition.Stated stated && stated.through().isEnd()) {
+            if (number.condition() instanceof Condition.Stated stated
+                    && stated.through().isEnd()) {
                 forget(streamName, ProducerNumber.hashOf(number.producerId()));
             }
             return;

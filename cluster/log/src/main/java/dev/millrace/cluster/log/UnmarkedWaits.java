@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class UnmarkedWaits {
     private static final int MOST_NUMBERS = 4096;
 
-    /** With no numbers, it cannot turn out to have been only of copies. */
+    /** Its span is on the steady clock. With no numbers, it cannot turn out to have been only of copies. */
     private record Wait(Gap span, Set<ProducerNumber> numbers) {
         Wait joinedWith(Wait other) {
             if (numbers.isEmpty() || other.numbers.isEmpty() || numbers.size() + other.numbers.size() > MOST_NUMBERS) {
@@ -47,17 +47,27 @@ final class UnmarkedWaits {
     private Gap unread = new Gap(Long.MIN_VALUE, Long.MIN_VALUE);
 
     /** What the log's time is ahead of the steady clock. */
-    private long toLogTime;
+    private long toLogTime = Long.MIN_VALUE;
+
+    private boolean isCheckingTime;
 
     UnmarkedWaits(Clock clock, Ticks ticks) {
         this.clock = clock;
         this.ticks = ticks;
     }
 
-    /** Call it often, but not just after a pause, when the newest tick may have waited in a socket. */
-    void noteTime() {
-        if (ticks.silenceMs() <= Patience.LEAST_MS) {
-            toLogTime = ticks.view().time() - clock.steadyMs();
+    /** The newest tick may have been long on its way. So the log is believed to have fallen behind only on the word of a fresh one. */
+    private void followTime() {
+        long seen = ticks.view().time() - clock.steadyMs();
+        toLogTime = Math.max(toLogTime, seen);
+        if (seen < toLogTime - Patience.STALL_MS && ticks.silenceMs() <= Patience.LEAST_MS && !isCheckingTime) {
+            isCheckingTime = true;
+            ticks.afterFreshTick(
+                    () -> {
+                        isCheckingTime = false;
+                        toLogTime = ticks.view().time() - clock.steadyMs();
+                    },
+                    unreachable -> isCheckingTime = false);
         }
     }
 
@@ -80,17 +90,15 @@ final class UnmarkedWaits {
         if (number != null && number.goesByNumber()) {
             numbers.add(new ProducerNumber(number.producerId(), number.sequence()));
         }
-        untold.merge(
-                streamId,
-                new Wait(new Gap(fromMs + toLogTime, clock.steadyMs() + toLogTime), numbers),
-                Wait::joinedWith);
+        untold.merge(streamId, new Wait(new Gap(fromMs, clock.steadyMs()), numbers), Wait::joinedWith);
     }
 
     /** It goes ahead of the rows. What a node has to tell while it is cut off is sent again until it is back. */
     void tell() {
-        if (untold.isEmpty() || ticks.self() == null) {
+        if (ticks.self() == null) {
             return;
         }
+        followTime();
         for (int streamId : List.copyOf(untold.keySet())) {
             Wait wait = beingTold.contains(streamId) ? null : untold.remove(streamId);
             if (wait != null) {
@@ -101,7 +109,7 @@ final class UnmarkedWaits {
 
     private void tell(int streamId, Wait wait) {
         ClusterView view = ticks.view();
-        Gap waited = wait.span;
+        Gap waited = new Gap(wait.span.from() + toLogTime, wait.span.to() + toLogTime);
         long overdueAt = waited.from() + Patience.STALL_MS;
         if (view.waitsOnlyForServingNodes()
                 && overdueAt < clock.steadyMs() + toLogTime

@@ -70,7 +70,8 @@ final class TimePart implements ViewPart {
         changes.on(Change.MoveHeldBack.class, move -> spellsOf(move.streamId()).apply(move));
         changes.on(
                 Change.DelaysLanded.class,
-                landed -> spellsOf(landed.streamId()).apply(landed, view.backfills().earliestCut()));
+                landed -> spellsOf(landed.streamId())
+                        .apply(landed, view.backfills().earliestCut()));
         changes.ignore(Change.ProducersBehind.class);
         changes.ignore(Change.StreamRecalled.class);
     }

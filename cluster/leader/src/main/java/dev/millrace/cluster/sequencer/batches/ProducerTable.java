@@ -445,7 +445,8 @@ public final class ProducerTable {
             return;
         }
         long lowest = Math.min(entry[SEQUENCE], producer.entries[producer.first + SEQUENCE]);
-        producer.forgotHoleAt = lowest == producer.forgottenThrough + 1 ? producer.forgotHoleAt : producer.lastRequestAt;
+        producer.forgotHoleAt =
+                lowest == producer.forgottenThrough + 1 ? producer.forgotHoleAt : producer.lastRequestAt;
         producer.forgottenThrough = lowest;
         if (!producer.sqlReplies.isEmpty()) {
             producer.sqlReplies.stream()

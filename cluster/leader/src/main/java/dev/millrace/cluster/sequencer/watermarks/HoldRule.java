@@ -199,7 +199,8 @@ public final class HoldRule {
     /** The windows that lacked the rows have closed, so only a notice reaches back to them. Those that get the rows are marked. */
     private void noteLateLanding(StreamInfo stream, Submission.LandingLate rows, long time) {
         Set<ProducerNumber> requests = Set.copyOf(rows.requests());
-        if (!requests.isEmpty() && requests.stream().noneMatch(number -> mayHaveWaited(number, requests, rows.waited()))) {
+        if (!requests.isEmpty()
+                && requests.stream().noneMatch(number -> mayHaveWaited(number, requests, rows.waited()))) {
             return;
         }
         markDelay(stream, until(time, 0));
