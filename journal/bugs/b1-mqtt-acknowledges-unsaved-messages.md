@@ -29,6 +29,17 @@ The guess that acknowledged a doubling number of messages, and kept 4 MiB of the
 
 **Wrong guesses.** Only resends were thought to be mixed. But Artemis mixes first sends too, which showed as 43 million skipped ids in one notice, and as 133 repeats in 30,000. A gap between two first sends had counted as a drop, so a kill there could still have lost a message. `Turns` came of that.
 
+**Three holes in the proofs.** Another model ran 150 seeds of each kind of model broker, about 225,000 messages a kind, with a kill at one save in ten. It added pauses, random ids, and payloads of only three kinds.
+
+| Hole | Lost | Fix |
+|---|---|---|
+| An id that was over 0.5 s late counted as skipped, and its message was passed over after a kill | 25 | A reach with a gap is trusted only if the resend has a gap too. Otherwise the checksum must fit |
+| So did the gap between two random ids | 173 | A gap counts as skipped only once the connection has counted up by one |
+| A broker that renumbers had read part of a write of acknowledgments, and a longer tail fitted by chance. A shorter one that fitted repeated 620 messages untold | 44 | A tail must end at the first message that looks like the last saved one. If a later one does too, the rest are told of |
+
+None lost a message afterwards, on 90 seeds. The last fix raises the told repeats among such payloads from 9% to 18% at that rate of kills, and changes nothing where payloads differ.
+To count no gap as skipped would be simpler, but a kill in a backlog of Mosquitto's with a drop in it would then repeat the backlog. What is left needs a broker that pauses for 0.5 s both in a send and in its resend, with two ids late, and a loss has then been told.
+
 **What the proofs assume.** A broker that has counted upwards goes on doing so. One that both reuses ids and mixes its resend could send new messages that equal the acknowledged ones in id and content, in just their places. It then sends the same packets as one that has read no acknowledgment.
 
 **Measured.** Each is one run with two filters and eight kills, half of them in a stall of the node.

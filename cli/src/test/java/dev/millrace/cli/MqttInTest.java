@@ -65,6 +65,27 @@ class MqttInTest extends MqttFixture {
     }
 
     @Test
+    void aBrokersNextAddressIsTriedIfOneRefuses() throws Exception {
+        client.sql("CREATE STREAM twofold (n INT)");
+        Path hosts = Files.writeString(dir.resolve("hosts"), "127.0.0.2 broker.test\n127.0.0.1 broker.test\n");
+        ChildJvm connector = new ChildJvm(
+                dir.resolve("twofold.log"),
+                List.of("-Djdk.net.hosts.file=" + hosts),
+                Millrace.class.getName(),
+                "mqtt",
+                "in",
+                "twofold",
+                "--broker=mqtt://broker.test:" + broker.port,
+                "--topic=meters/#",
+                "--url=" + cluster.nodes().get(0).url(),
+                "--timeout=60");
+        connectors.add(connector);
+        await(() -> connector.output().contains("Reading") || connector.output().contains("could not be reached"));
+
+        assertThat(connector.output()).contains("Reading").doesNotContain("could not be reached");
+    }
+
+    @Test
     void timesAreReadInTheGivenZoneAndUnit() throws Exception {
         client.sql("CREATE STREAM zoned (ts TIMESTAMP)");
         connect("zoned", broker.url(), "--zone=Europe/Paris", "--epoch=s").awaitOutput("Reading");

@@ -33,6 +33,12 @@ final class Receipts {
     /** From this place on, no id is missing that a message could still come with. */
     private long runPlace;
 
+    /** From this place on, no id is missing at all. */
+    private long unbrokenPlace;
+
+    /** Until then, the ids may be random, and a gap shows nothing. */
+    private boolean hasCountedUp;
+
     /** Whether an earlier connection may have saved messages that this one has yet to see again. */
     private boolean lacksEarlier;
 
@@ -75,8 +81,10 @@ final class Receipts {
         for (Message message : messages) {
             int steps = Message.stepsBetween(lastId, message.packetId());
             // Next to a resent message, a missing id may be that of one which is yet to be resent.
-            boolean wereSkipped = areOneRun || !(areMixed || wasLastResent || message.isResent());
+            boolean wereSkipped = areOneRun || (hasCountedUp && !(areMixed || wasLastResent || message.isResent()));
+            hasCountedUp |= lastId > 0 && steps == 1;
             lastPlace += steps;
+            unbrokenPlace = lastId > 0 && steps == 1 ? unbrokenPlace : lastPlace;
             if (lastId == 0 || Message.isBackwards(steps) || (steps > 1 && !wereSkipped)) {
                 runPlace = lastPlace;
             }
@@ -97,8 +105,8 @@ final class Receipts {
             tails.add(longer);
         }
         long firstPlace = unconfirmed.isEmpty() ? heldPlace : unconfirmed.getFirst().firstPlace;
-        return new Unconfirmed(
-                lastPlace - Math.max(firstPlace, runPlace), runPlace <= firstPlace && !lacksEarlier, tails);
+        boolean isWhole = runPlace <= firstPlace && !lacksEarlier;
+        return new Unconfirmed(lastPlace - Math.max(firstPlace, isWhole ? runPlace : unbrokenPlace), isWhole, tails);
     }
 
     void sendAllButLast() {

@@ -5,7 +5,7 @@ import dev.millrace.mqtt.Bookmark.Receipt;
 import dev.millrace.mqtt.Unconfirmed.Tail;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 
 /**
  * Says which of a new connection's first messages are proven to be saved. If the broker keeps its packet ids and counts upwards, their ids
@@ -19,6 +19,10 @@ final class Resumption {
     private boolean isOpen;
 
     private boolean hasFoundLast;
+
+    /** Whether a later resent message looks like the one that was taken for the last saved, and so may be that. */
+    private boolean hasTwin;
+
     private int lastId;
     private long steps;
 
@@ -36,9 +40,13 @@ final class Resumption {
         if (trustsIds) {
             List<Message> sorted = Resend.inTurn(messages, saved.lastId());
             int count = countByIds(sorted);
-            // Once other messages come, the last saved one must have. Otherwise these ids may have been given out
-            // again.
-            return new Verdict(sorted, hasFoundLast || isOpen ? count : 0);
+            // If no id is missing now, one that seemed to be skipped may only have been late.
+            trustsIds = !saved.unconfirmed().hasGaps() || count == 0 || steps >= count;
+            if (trustsIds) {
+                // Once other messages come, the last saved one must have. Otherwise these ids may have been given out
+                // again.
+                return new Verdict(sorted, hasFoundLast || isOpen ? count : 0);
+            }
         }
         isOpen = false;
         int count = countByContent(messages);
@@ -86,7 +94,7 @@ final class Resumption {
     /** Whether a saved message may be among those that follow the proven ones. */
     boolean leavesAny() {
         return saved.receipt() == Receipt.HELD
-                && (!hasFoundLast || !saved.unconfirmed().isWhole());
+                && (!hasFoundLast || hasTwin || !saved.unconfirmed().isWhole());
     }
 
     /** Of a resent message that is not proven to be saved, whether it may be. Its number counts such messages. */
@@ -111,18 +119,20 @@ final class Resumption {
                 && messages.stream().allMatch(message -> message.packetId() <= Link.RECEIVE_MAXIMUM);
     }
 
-    /** If several tails fit, as with equal messages, only the shortest is sure. With no acknowledgment held, none is. */
+    /**
+     * The saved ones reach at least to the first that looks like the last saved, so that is where a tail must end. A longer one could fit by
+     * chance, if few messages differ. With no acknowledgment held, none is sure.
+     */
     private int countByContent(List<Message> messages) {
         long[] resent = Message.fingerprintsOf(
                 messages.stream().takeWhile(Message::isResent).toList());
-        int count = Stream.concat(Stream.of(Tail.of(saved.last())), saved.unconfirmed().tails().stream())
-                .filter(tail -> saved.receipt() == Receipt.HELD && tail.count() <= resent.length)
-                .filter(tail -> tail.equals(Tail.of(Arrays.copyOf(resent, tail.count()))))
-                .mapToInt(Tail::count)
-                .findFirst()
-                .orElse(0);
-        hasFoundLast = count > 0;
+        int[] alike = IntStream.range(0, resent.length)
+                .filter(at -> Message.contentIn(resent[at]) == Message.contentIn(saved.last()))
+                .toArray();
+        int count = alike.length == 0 || saved.receipt() != Receipt.HELD ? 0 : alike[0] + 1;
+        hasFoundLast = count == 1 || (count > 1 && saved.unconfirmed().tails().contains(Tail.of(Arrays.copyOf(resent, count))));
+        hasTwin = alike.length > 1;
         lastId = hasFoundLast ? Message.idIn(resent[count - 1]) : 0;
-        return count;
+        return hasFoundLast ? count : 0;
     }
 }

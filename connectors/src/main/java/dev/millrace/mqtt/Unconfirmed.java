@@ -8,7 +8,7 @@ import java.util.stream.Collectors;
  * The saved messages that the broker may send again, described in the little room that a position has. A broker reads acknowledgments in
  * order, so those that it resends are some last part of them.
  *
- * @param reach of so many packet ids before the last message's, each is of a saved message or was skipped by the broker
+ * @param reach of so many packet ids before the last message's, each is of a saved message or, if it is whole, seemed to be skipped
  * @param isWhole whether all of them lie within that reach
  * @param tails the likeliest last parts, the shortest first
  */
@@ -43,6 +43,11 @@ record Unconfirmed(long reach, boolean isWhole, List<Tail> tails) {
                                 Integer.parseInt(parts[0], Character.MAX_RADIX),
                                 Long.parseLong(parts[1], Character.MAX_RADIX)))
                         .toList());
+    }
+
+    /** Whether some id within the reach is of no saved message. */
+    boolean hasGaps() {
+        return isWhole && !tails.isEmpty() && tails.get(tails.size() - 1).count() <= reach;
     }
 
     /** All but the reach. */

@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DeliveryTest implements Delivery.Ledger {
     private final SplittableRandom random = new SplittableRandom(1);
@@ -90,6 +91,65 @@ class DeliveryTest implements Delivery.Ledger {
             assertThat(saved).isSorted();
             assertThat(losses).isEmpty();
         }
+    }
+
+    /** An id that is late looks like one that was skipped, and so does the gap between two random ones. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aMessageWhoseIdLiesBetweenThoseOfSavedOnesIsNotPassedOver(boolean areRandom) {
+        broker = new ModelBroker(random, 20, !areRandom);
+        broker.takesRandomIds = areRandom;
+        broker.shuffles = broker.pauses = true;
+        broker.mostInATake = 4;
+        killsPerSave = 0.1;
+        for (int burst = 0; burst < 3000; burst++) {
+            publish(1 + random.nextInt(30), false);
+            drain();
+        }
+
+        assertThat(saved.stream().distinct().count()).isEqualTo(published);
+    }
+
+    /** Equal messages cannot be told apart, so only how many of each kind are saved counts. */
+    @Test
+    void aChecksumThatFitsByChanceLosesNothingAndRepeatsNothingUntold() {
+        broker = new ModelBroker(random, 5, true);
+        broker.renumbers = true;
+        for (int burst = 0; burst < 3000; burst++) {
+            killsPerSave = burst < 2 ? 0 : 0.2;
+            int first = published;
+            int[] kinds = random.ints(1 + random.nextInt(30), 0, 3).toArray();
+            int[] surplus = new int[3];
+            for (int kind : kinds) {
+                broker.publish(published++, new byte[] {(byte) kind});
+                surplus[kind]--;
+            }
+            saved.clear();
+            doubted = 0;
+            drain();
+            saved.forEach(number -> surplus[kinds[number - first]]++);
+
+            assertThat(IntStream.of(surplus)).as("burst %d", burst).allMatch(each -> each >= 0);
+            assertThat(IntStream.of(surplus).sum()).as("burst %d", burst).isLessThanOrEqualTo(doubted);
+        }
+    }
+
+    @Test
+    void aKillSoonAfterADropRepeatsNothing() {
+        broker = new ModelBroker(random, 20, true);
+        publish(50, false);
+        drain();
+        publish(5, false);
+        broker.drop(100);
+        publish(5, false);
+        broker.connect();
+        Delivery delivery = new Delivery(broker, this);
+        while (saved.size() < published) {
+            delivery.step();
+        }
+        drain();
+
+        assertThat(saved).hasSize(published);
     }
 
     @Test
@@ -223,7 +283,7 @@ class DeliveryTest implements Delivery.Ledger {
         Delivery delivery = new Delivery(broker, this);
         for (boolean isDrained = false; !isDrained; ) {
             try {
-                isDrained = delivery.step();
+                isDrained = delivery.step() && (!broker.pauses || broker.isEmpty());
             } catch (Outage ended) {
                 broker.connect();
                 delivery = new Delivery(broker, this);

@@ -42,6 +42,11 @@ final class ModelBroker implements Feed {
     /** Whether it numbers messages as it sends them, from 1 on each connection, as RabbitMQ does. */
     boolean renumbers;
 
+    boolean takesRandomIds;
+
+    /** Whether it sometimes sends nothing for a take, though it has messages on their way. */
+    boolean pauses;
+
     boolean readsWholeWrites;
     private int lastSentId;
     private int lastId;
@@ -66,6 +71,10 @@ final class ModelBroker implements Feed {
     /** As if it had expired. */
     void forget(int number) {
         inFlight.removeIf(each -> each.number == number);
+    }
+
+    boolean isEmpty() {
+        return inFlight.isEmpty() && queued.isEmpty();
     }
 
     int numberOf(Message message) {
@@ -102,6 +111,9 @@ final class ModelBroker implements Feed {
         }
         sendUpTo(window);
         List<Message> taken = new ArrayList<>();
+        if (pauses && random.nextInt(3) == 0) {
+            return new Taken(taken, pings, pings - unread.size(), true, unread.isEmpty());
+        }
         for (int most = 1 + random.nextInt(mostInATake); taken.size() < most && !toClient.isEmpty(); ) {
             taken.add(toClient.remove());
         }
@@ -140,7 +152,7 @@ final class ModelBroker implements Feed {
         List<Kept> due = new ArrayList<>();
         while (inFlight.size() < most && !queued.isEmpty()) {
             Kept next = queued.remove();
-            next.id = countsUp ? next.id : usedIds.nextClearBit(1);
+            next.id = countsUp ? next.id : usedIds.nextClearBit(takesRandomIds ? random.nextInt(1, 65_000) : 1);
             usedIds.set(next.id);
             inFlight.add(next);
             numbers.put(next.payload, next.number);
