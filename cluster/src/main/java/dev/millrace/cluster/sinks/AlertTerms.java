@@ -1,7 +1,9 @@
 package dev.millrace.cluster.sinks;
 
+import dev.millrace.cluster.view.Sink;
 import dev.millrace.cluster.view.SinkNotes;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What, beside its time, decides how a sink writes an alert.
@@ -25,6 +27,18 @@ record AlertTerms(Seal seal, long minFiringMs) {
     /** An alert fires for so long after its date, unless it is resolved. So a raise has its least time even if nothing more is sent. */
     long leaseMs() {
         return Math.max(LEAST_LEASE_MS, minFiringMs + OLDEST_DATES_MS + SLACK_MS);
+    }
+
+    /**
+     * An Alertmanager that was down has forgotten its alerts, maybe before they paged. So the raises that were held when it went down have
+     * their whole time again. One failed attempt is no outage, since a node that stops passes its sinks on so.
+     */
+    SinkNotes holdingAnew(SinkNotes notes, Sink.@Nullable Failure failure, long now) {
+        return failure == null || failure.count() == 1
+                ? notes
+                : oldestHold(notes, failure.since())
+                        .map(hold -> notes.renewing(hold, now + leaseMs()))
+                        .orElse(notes);
     }
 
     /** From where on the raises that have been posted are still within their least time. */

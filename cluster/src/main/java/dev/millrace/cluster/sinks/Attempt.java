@@ -80,7 +80,7 @@ final class Attempt implements Poster.Owner {
                 : sink.position();
         earlier = sink.progress().parcel();
         terms = context.termsOf(sink);
-        notes = view.sinks().notesOf(sink.name());
+        notes = terms.holdingAnew(view.sinks().notesOf(sink.name()), sink.failure(), view.time());
         notes = sink.position().isOver() ? notes.withRefresh(null) : notes;
         poster = new Poster(context, sink, tenure, this);
         cutter = new ParcelCutter(sink, terms, position, notes.told(), earlier, context.memory());

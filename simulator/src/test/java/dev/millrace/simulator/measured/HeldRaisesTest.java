@@ -7,12 +7,14 @@ import dev.millrace.simulator.fleet.Host;
 import dev.millrace.simulator.fleet.Shape;
 import dev.millrace.simulator.fleet.Webhooks;
 import dev.millrace.simulator.fleet.Webhooks.Answer;
+import dev.millrace.testkit.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Alertmanager's default route looks at a group every 5 minutes, and pages only for what fires then. So each raise must fire for longer. */
@@ -67,6 +69,41 @@ class HeldRaisesTest {
         desk.fleet.webhooks().answerWith((node, url) -> Answer.TAKES);
         run(10);
         assertFiresFor(SECONDS_TO_PAGE, "1", "2");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"10, true", "480, true", "480, false"})
+    void aHeldRaiseHasItsWholeTimeAgainAfterAlertmanagerWasDown(int seconds, boolean hasBacklog) {
+        listAlerts();
+        run(1);
+        send(1, 0);
+        send(1, 230);
+        run(100);
+        manager.forget();
+        desk.fleet.webhooks().answerWith((node, url) -> Answer.REFUSES);
+        if (hasBacklog) {
+            send(2, 0);
+        }
+        run(seconds);
+        desk.fleet.webhooks().answerWith((node, url) -> Answer.TAKES);
+        send(2, 0);
+        run(35);
+        assertFiresFor(SECONDS_TO_PAGE, "1", "2");
+        run(100);
+        assertThat(firing("m")).containsExactly("2");
+    }
+
+    @Test
+    @KnownBug(value = "N38", shows = "could not find the following elements")
+    void soItHasAfterARestartThatFailsNoPost() {
+        listAlerts();
+        run(1);
+        send(1, 0);
+        send(1, 230);
+        run(200);
+        manager.forget();
+        run(35);
+        assertFiresFor(SECONDS_TO_PAGE, "1");
     }
 
     @Test

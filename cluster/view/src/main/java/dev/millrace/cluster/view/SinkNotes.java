@@ -48,13 +48,24 @@ public record SinkNotes(
     }
 
     public SinkNotes doubting(SinkPosition position, long now, long forMs) {
-        long until = ((now + forMs) / DOUBT_STEP_MS + 1) * DOUBT_STEP_MS;
+        long until = stepAfter(now + forMs);
         List<Doubt> open = new ArrayList<>(doubts);
         open.removeIf(doubt -> doubt.until() <= now);
         if (open.stream().noneMatch(doubt -> doubt.until() == until)) {
             open.add(new Doubt(position.life(), position.after(), until));
         }
         return new SinkNotes(told, telling, refresh, List.copyOf(open));
+    }
+
+    /** The doubt, which covers all later ones, then lasts at least until that time. */
+    public SinkNotes renewing(Doubt doubt, long until) {
+        List<Doubt> open = new ArrayList<>(doubts.subList(0, doubts.indexOf(doubt)));
+        open.add(new Doubt(doubt.life(), doubt.after(), stepAfter(until)));
+        return new SinkNotes(told, telling, refresh, List.copyOf(open));
+    }
+
+    private static long stepAfter(long time) {
+        return (time / DOUBT_STEP_MS + 1) * DOUBT_STEP_MS;
     }
 
     public Optional<Doubt> oldestDoubt(long now) {
