@@ -6,7 +6,7 @@
 
 **Cause.** A restart begins each group's timer again. The first alert of the refresh had an old start, so Alertmanager looked at once, when it had only the first piece. It next looked 5 minutes later, and by then the raises' 6 minutes were over. After an outage of over 6 minutes they were not fired again at all.
 
-**Fix, if posts fail.** An attempt that follows two failed ones renews the oldest hold that was in force at the first failure. So those raises have their whole time from when Alertmanager is back. No format changes.
+**Fix, if posts fail.** An attempt that follows two failed ones renews the oldest hold that was in force at the first failure. So those raises have their whole time from when Alertmanager is back. No format changes. The same run then paged for every key, and ended with exactly the raised ones firing.
 
 | Other way | Why not |
 |---|---|

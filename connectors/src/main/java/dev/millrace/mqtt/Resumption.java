@@ -130,7 +130,8 @@ final class Resumption {
                 .filter(at -> Message.contentIn(resent[at]) == Message.contentIn(saved.last()))
                 .toArray();
         int count = alike.length == 0 || saved.receipt() != Receipt.HELD ? 0 : alike[0] + 1;
-        hasFoundLast = count == 1 || (count > 1 && saved.unconfirmed().tails().contains(Tail.of(Arrays.copyOf(resent, count))));
+        hasFoundLast = count == 1
+                || (count > 1 && saved.unconfirmed().tails().contains(Tail.of(Arrays.copyOf(resent, count))));
         hasTwin = alike.length > 1;
         lastId = hasFoundLast ? Message.idIn(resent[count - 1]) : 0;
         return hasFoundLast ? count : 0;
