@@ -33,4 +33,6 @@ Each is one run on real processes, before the fixes above.
 | `apply` with another key, a wrong or differently cased `--afresh`, a pruned alarm, and an alarm that becomes a query | Each was refused or applied as the manual says |
 | A stream dropped and created again while the standby was away, and then a table dropped | Both earlier backups were kept, and `--as-of` restored each |
 
+The script `raise-during-receiver-outage-pages-nobody.py` is at fault when it fails: its pager queues only 5 connections. It failed 3 runs of 4, and none of 4 with a queue of 1,024. Alertmanager had all 101 alerts each time.
+
 Racks were only read. Kafka's scan was not tried with several brokers, and its cost was not timed.
