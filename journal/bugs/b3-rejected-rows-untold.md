@@ -14,7 +14,9 @@
 - Marking only the instant was the first design. But the rejected rows go first, and the good ones of the same body a tick later. At the edge of a second, the short window was then the unmarked one. So the stretch reaches 0.5 to 1.5 s ahead.
 - Stretches that touch become one, so a steady trickle costs one entry. Kept apart, they would have pushed all earlier ones into a single stretch within 256 s. A stream keeps at most 256.
 - A notice is weighed against each name of a subscription, and is a post for each sink. Once a second for ever is too much, so a trickle is told ahead by a tenth of its length, up to a minute. That also over-marks by as much once it ends.
-- What is raised keeps `"gap": true`, as after a loss. Letting that lapse would be a guess, since the key that a rejected row would have raised may never send again.
+- What is raised first kept `"gap": true` for good, as after a loss, since the key that a rejected row would have raised may never send again. An independent test by a model showed the price: after one bad point, the mark could never again
+  tell of a real loss, and only dropping the alarm and its keys cleared it. It now lasts 15 minutes past the last rejected row, as it does for readings that a hold's bound made late. The notice stays, and the result is that of the log either way.
+  A table's rejected row keeps the mark, since nothing sends it again.
 
 **A condition that faults is not the same.** A failed `CAST`, like a division by zero, gives NULL, and `status` counts it for its query. The contract states that, and the result is exactly that of a serial run over the log, which has the row.
 To mark it would mark every window of a query that casts a mixed column on purpose. So it stays as it is.

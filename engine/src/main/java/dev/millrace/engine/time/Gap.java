@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
  * refused, or stamped at its end.
  */
 public record Gap(long from, long to) {
+    /** A key that missed a reading is right again at its next, and meters commonly report this often. */
+    public static final long NEXT_READING_MS = 15 * 60_000;
+
     /** Ticks this far apart, or less, leave no gap. */
     public static final long TOLERANCE_MS = 1000;
 

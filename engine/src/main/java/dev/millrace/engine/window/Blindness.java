@@ -1,5 +1,6 @@
 package dev.millrace.engine.window;
 
+import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.alarm.Alarm;
 import dev.millrace.engine.alarm.Outages;
 import dev.millrace.engine.time.Edition;
@@ -13,9 +14,6 @@ import dev.millrace.records.wire.ByteWriter;
  * Such rows are late, so it never sees them. Its changes in a spell are marked, and at each whole second with none it tells of a loss.
  */
 final class Blindness {
-    /** A key that missed a reading is right again at its next, and meters commonly report this often. */
-    private static final long REMEMBERED_MS = 15 * 60_000;
-
     private static final long SECOND = 1000;
 
     private final Holds spells;
@@ -79,7 +77,7 @@ final class Blindness {
 
     /** Whether what is raised at this time may still lack something that the alarm missed. */
     boolean lingersAt(long time) {
-        return isBlindAt(time) || (blindAt > 0 && time < blindAt + REMEMBERED_MS);
+        return isBlindAt(time) || (blindAt > 0 && time < blindAt + Gap.NEXT_READING_MS);
     }
 
     void resumeAt(long time) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.records.Notice;
+import dev.millrace.simulator.fleet.Shape;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -83,6 +84,22 @@ final class RejectedRowsToldTest {
                 .singleElement()
                 .matches(told -> told.cause() == Notice.Cause.REJECTED && told.onward());
         assertThat(desk.notices("apart")).isEmpty();
+    }
+
+    @Test
+    void raisedKeysLoseTheMarkAfterAQuarterOfAnHourUnlessATableLacksTheRow() {
+        Desk desk = new Desk(Shape.ofNodes(1), STREAMS.formatted("accepted_at") + REJECTED.formatted("t") + """
+                CREATE TABLE t (kw BIGINT PRIMARY KEY, v INT);
+                CREATE ALARM sag ON s PER kw RAISE WHEN kw < 0;
+                CREATE ALARM joined ON other JOIN t USING (kw) RAISE WHEN v < 0""");
+        reject(desk, "s");
+        reject(desk, "t");
+        desk.world.runFor(14 * 60_000);
+        assertThat(desk.raised("sag")).singleElement().matches(now -> now.keys().gap());
+        desk.world.runFor(2 * 60_000);
+
+        assertThat(desk.raised("sag")).singleElement().matches(now -> !now.keys().gap());
+        assertThat(desk.raised("joined")).singleElement().matches(now -> now.keys().gap());
     }
 
     private static boolean tellsOf(Notice notice, long time) {

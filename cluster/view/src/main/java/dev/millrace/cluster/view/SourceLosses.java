@@ -44,8 +44,8 @@ public final class SourceLosses implements ViewPart {
     /** Whether a live query, or one under it, has gone on without such rows. The test is for one state of the catalog. */
     public Predicate<QueryInfo> lackRows(ClusterView view) {
         PlanFacts plans = new PlanFacts();
-        List<Change.SourceLost> latest = Stream.of(spans, rejected)
-                .flatMap(kind -> kind.keySet().stream().map(id -> new Change.SourceLost(id, lastIn(kind, id))))
+        List<Change.SourceLost> latest = Stream.concat(
+                        latestIn(spans), latestIn(rejected).filter(rows -> isStillLacked(rows, view)))
                 .toList();
         Spread spread = new Spread(
                 view,
@@ -118,6 +118,16 @@ public final class SourceLosses implements ViewPart {
         return kind.entrySet().stream()
                 .flatMap(
                         stream -> stream.getValue().stream().map(span -> new Change.SourceLost(stream.getKey(), span)));
+    }
+
+    /** A table keeps a key's old row until that key changes again, which may be never. */
+    private static boolean isStillLacked(Change.SourceLost rejectedRows, ClusterView view) {
+        return view.time() < rejectedRows.span().to() + Gap.NEXT_READING_MS
+                || view.catalog().stream(rejectedRows.streamId()).schema().isTable();
+    }
+
+    private static Stream<Change.SourceLost> latestIn(Map<Integer, List<Gap>> kind) {
+        return kind.keySet().stream().map(streamId -> new Change.SourceLost(streamId, lastIn(kind, streamId)));
     }
 
     private static Gap lastIn(Map<Integer, List<Gap>> kind, int streamId) {
