@@ -9,6 +9,7 @@ import dev.millrace.cluster.sequencer.watermarks.HoldRule;
 import dev.millrace.cluster.status.Vitals;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Spells;
+import dev.millrace.records.Notice;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.ResultValues;
 import dev.millrace.records.text.RecordFormat;
@@ -320,6 +321,25 @@ final class HeldUpRowsTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aNodeThatIsSlowToStartAgainIsWaitedForIfItServesAndIsToldOfOtherwise(boolean serves) {
+        long stamp = sendToANodeThatIsSlowToStartAgain(serves, serves ? 8_000 : 35_000);
+
+        assertThat(lateRows).isEqualTo(serves ? 0 : 1);
+        assertThat(windows("q")).hasSize(serves ? 1 : 0);
+        assertThat(desk.notices("q").stream().anyMatch(notice -> notice.covers(stamp)))
+                .isEqualTo(!serves);
+    }
+
+    @Test
+    void ifItServesAndItsHoldHasRunOutTheRowsWindowIsMarked() {
+        long stamp = sendToANodeThatIsSlowToStartAgain(true, 35_000);
+
+        assertThat(Desk.only(ResultLine.Lost.class, desk.follow(new Cursor("q", 0L))))
+                .anyMatch(lost -> lost.from() <= stamp && stamp < lost.to());
+        assertThat(desk.notices("q")).anyMatch(notice -> notice.cause() == Notice.Cause.LATE && notice.covers(stamp));
+    }
+
+    /** Gives the row's stamp. */
+    private long sendToANodeThatIsSlowToStartAgain(boolean serves, long downMs) {
         desk = new Desk(ReportedTimeFaultsTest.ON_CLOCK + RULES);
         Host entry = desk.fleet.hosts().get(0);
         if (serves) {
@@ -327,7 +347,7 @@ final class HeldUpRowsTest {
             desk.world.runFor(500);
         }
         Runnable start = stop(List.of(entry), Machine::kill);
-        desk.world.runFor(serves ? 8_000 : 35_000);
+        desk.world.runFor(downMs);
         start.run();
         assertThat(desk.world.runUntil(() -> entry.node() != null, 5_000)).isTrue();
         entry.machine().pause();
@@ -336,11 +356,7 @@ final class HeldUpRowsTest {
         desk.world.runFor(5_000);
         entry.machine().resume();
         desk.world.runFor(8_000);
-
-        assertThat(lateRows).isEqualTo(serves ? 0 : 1);
-        assertThat(windows("q")).hasSize(serves ? 1 : 0);
-        assertThat(desk.notices("q").stream().anyMatch(notice -> notice.covers(stamp)))
-                .isEqualTo(!serves);
+        return stamp;
     }
 
     @ParameterizedTest
