@@ -110,4 +110,6 @@ The Java client counts from when it was given the request. The proof above stand
 | An age only for requests that were given during the stall | Later ones queue behind those, and land in the same burst |
 | An age on every request that has one | Such a head is decoded in full, which would slow a node just when it is overloaded. Once a second keeps a mark of 3 s going |
 
-A writer that stays half a second behind after a stall keeps its stream marked for as long. The tests are `BacklogsTest.alsoIfTheBacklogLandsOnlyAfterAWhileAndTellsItsAge` and `anAgeThatNoStallExplainsMarksNothing`.
+At first a writer that was always behind kept its stream marked, and its alarms held back, for good after one stall: each age reached into the marks that the last had made. An independent test by a model showed it with a pause of 1 s.
+Now only rows that began to wait within 10 minutes of the stall's start count, which is the bound of every other backlog. Bounding their landing instead would have ended the marks of a true backlog that is slow.
+The tests are `aWriterThatIsAlwaysBehindKeepsAStallsMarksForTenMinutesAtMost`, `BacklogsTest.alsoIfTheBacklogLandsOnlyAfterAWhileAndTellsItsAge` and `anAgeThatNoStallExplainsMarksNothing`.

@@ -173,7 +173,7 @@ public final class Node implements Backend {
         environment.loop().executeSoon(() -> {
             ClusterView view = parts.ticks.view();
             StreamInfo stream = view.catalog().findStream(name);
-            if (stream != null && view.spells(stream.id()).delayedBefore() > Math.max(0, view.time() - ageMs)) {
+            if (stream != null && view.shortfalls().isBacklog(stream.id(), view.time() - ageMs)) {
                 parts.log.holdUps().noteHeldUp(name, Math.min(ageMs, view.time() - stream.createdAt()));
             }
         });

@@ -1,9 +1,9 @@
 package dev.millrace.engine.window;
 
-import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.alarm.Alarm;
 import dev.millrace.engine.alarm.Outages;
 import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Holds;
 import dev.millrace.engine.time.RuleChange;
 import dev.millrace.records.wire.ByteReader;

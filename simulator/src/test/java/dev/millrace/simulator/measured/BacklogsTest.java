@@ -482,6 +482,21 @@ final class BacklogsTest {
     }
 
     @Test
+    void aWriterThatIsAlwaysBehindKeepsAStallsMarksForTenMinutesAtMost() {
+        desk = new Desk("CREATE STREAM s (ts TIMESTAMP, kw INT)");
+        start = desk.now();
+        Gateway old = new Gateway("old", 1, 200, 5_000);
+        old.tellsAge = true;
+        old.send(0);
+        desk.world.runFor(10_000);
+        pauseAll(1_000);
+        long stalledAt = desk.now();
+        desk.world.runFor(630_000);
+
+        assertThat(desk.view(0).spells(0).delayedBefore() - stalledAt).isBetween(590_000L, 610_000L);
+    }
+
+    @Test
     void whichAWatermarkShows() {
         begin(false);
         assertArrivalsAreMarked(this::landLate);

@@ -98,8 +98,12 @@ final class RejectedRowsToldTest {
         assertThat(desk.raised("sag")).singleElement().matches(now -> now.keys().gap());
         desk.world.runFor(2 * 60_000);
 
-        assertThat(desk.raised("sag")).singleElement().matches(now -> !now.keys().gap());
-        assertThat(desk.raised("joined")).singleElement().matches(now -> now.keys().gap());
+        assertThat(desk.raised("sag"))
+                .singleElement()
+                .matches(now -> !now.keys().gap());
+        assertThat(desk.raised("joined"))
+                .singleElement()
+                .matches(now -> now.keys().gap());
     }
 
     private static boolean tellsOf(Notice notice, long time) {

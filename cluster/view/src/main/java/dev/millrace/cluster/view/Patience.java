@@ -23,6 +23,9 @@ public final class Patience {
     /** A node serves a producer for at least this long after a request, unless the producer is heard elsewhere. */
     public static final long SERVES_FOR_MS = 5 * 60_000;
 
+    /** No backlog is waited for, or marked, for longer. */
+    public static final long LONGEST_BACKLOG_MS = 10 * 60_000;
+
     /** See {@link #excuses}. */
     public static final long UNUSED_STREAMS_MS = 700;
 

@@ -40,6 +40,19 @@ public final class Shortfalls implements ViewPart {
         return Collections.unmodifiableMap(delays);
     }
 
+    /**
+     * Whether rows that have waited at their writer since this time are a backlog of the stream's last delay. Each such request lengthens that
+     * delay, so without a bound a writer that is always behind would keep it going for good.
+     */
+    public boolean isBacklog(int streamId, long waitingSince) {
+        List<Gap> spans = delays.getOrDefault(streamId, List.of());
+        if (spans.isEmpty()) {
+            return false;
+        }
+        Gap last = spans.get(spans.size() - 1);
+        return waitingSince < Math.min(last.to(), last.from() + Patience.LONGEST_BACKLOG_MS);
+    }
+
     /** Oldest first, and without their batches. */
     public List<Change.LossNamed> losses() {
         return Collections.unmodifiableList(losses);

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.sequencer.watermarks;
 
+import dev.millrace.cluster.view.Patience;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,9 +11,6 @@ import org.jspecify.annotations.Nullable;
  * @param backlogUntil by when a producer that catches up at twice its usual pace has done so
  */
 record Stall(int streamId, long from, long signAt, long until, long backlogUntil) {
-    /** No backlog is waited for, or marked, for longer. */
-    static final long LONGEST_BACKLOG_MS = 10 * 60_000;
-
     /** The stall that a sign belongs to, which says that rows have been held up since {@code from}. */
     static Stall afterSign(@Nullable Stall last, int streamId, long from, long time, long until) {
         if (last == null) {
@@ -24,7 +22,7 @@ record Stall(int streamId, long from, long signAt, long until, long backlogUntil
 
     /** If rows flow again from this time, their backlog takes as long again. */
     Stall withBacklogFrom(long endsAt) {
-        long landedAt = endsAt + Math.min(endsAt - from, LONGEST_BACKLOG_MS);
+        long landedAt = endsAt + Math.min(endsAt - from, Patience.LONGEST_BACKLOG_MS);
         return new Stall(streamId, from, signAt, until, Math.max(backlogUntil, landedAt));
     }
 

@@ -1,6 +1,7 @@
 package dev.millrace.cluster.sequencer.watermarks;
 
 import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Patience;
 import dev.millrace.records.Watermark;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
@@ -122,7 +123,7 @@ final class SteadyProducers {
         Producer known = awaited != null ? awaited.producer : stream.present.get(id);
         if (awaited != null) {
             long behindSince = awaited.behindSince == 0 ? time : awaited.behindSince;
-            if (time - behindSince > Stall.LONGEST_BACKLOG_MS) {
+            if (time - behindSince > Patience.LONGEST_BACKLOG_MS) {
                 stream.awaited.remove(id);
                 count--;
             } else {
