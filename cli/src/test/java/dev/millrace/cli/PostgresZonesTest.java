@@ -115,6 +115,13 @@ class PostgresZonesTest {
             ts + interval '1.5 days' + ?::interval | 1 hour        | 30 13:30
             ts + 2 * ?::interval                  | 1 day          | 31 00:30
             ts + (?::interval + interval '1 day') | 1 hour         | 30 01:30
+            ts + CASE WHEN kw > 0 THEN ?::interval END | 1 day     | 30 00:30
+            ts + CASE id WHEN 1 THEN interval '1 day' ELSE ?::interval END | 24 hours | 30 01:30
+            ts + COALESCE(CASE WHEN kw < 0 THEN interval '1 hour' END, ?::interval) | 1 day | 30 00:30
+            ts + GREATEST(interval '1 hour', ?::interval) | 2 days | 31 00:30
+            ts + LEAST(interval '2 days', ?::interval) | 24 hours  | 30 01:30
+            ts + ((ts - ts) + ?::interval)        | 1 day          | 30 00:30
+            ts + ((ts + ?::interval) - ts - interval '22 hours') | 1 day | 29 01:30
             """)
     void aParametersDaysFollowTheCalendar(String time, String interval, String expected) throws SQLException {
         try (Connection jdbc = inBerlin("");
