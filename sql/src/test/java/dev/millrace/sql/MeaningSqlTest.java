@@ -3,12 +3,16 @@ package dev.millrace.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.records.MillraceException;
+import dev.millrace.sql.plan.AlarmRule;
+import dev.millrace.sql.plan.Cadence;
 import dev.millrace.sql.plan.Notices;
+import dev.millrace.sql.plan.QueryPlan;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A statement that could not give what was meant is refused, and one that is much like it, and can, is not. */
 final class MeaningSqlTest {
@@ -22,6 +26,10 @@ final class MeaningSqlTest {
             CREATE QUERY rolling AS SELECT k, AVG(v) AS r FROM HOP(s, ts, INTERVAL '1' MINUTE, INTERVAL '1' HOUR) GROUP BY window_end, k;
             CREATE QUERY so_far AS SELECT k FROM CUMULATE(s, ts, INTERVAL '1' HOUR, INTERVAL '1' DAY, 'Europe/Paris') GROUP BY window_end, k;
             CREATE QUERY day AS SELECT k FROM TUMBLE(s, ts, INTERVAL '1' DAY, 'Europe/Paris') GROUP BY window_end, k;
+            CREATE QUERY berlin AS SELECT k FROM TUMBLE(s, ts, INTERVAL '1' DAY, 'Europe/Berlin') GROUP BY window_end, k;
+            CREATE QUERY lagos AS SELECT k FROM TUMBLE(s, ts, INTERVAL '1' DAY, 'Africa/Lagos') GROUP BY window_end, k;
+            CREATE QUERY early AS SELECT k FROM TUMBLE(s, ts, INTERVAL '1' DAY, INTERVAL '-1' HOUR) GROUP BY window_end, k;
+            CREATE ALARM high ON hour PER k RAISE WHEN h > 5;
             CREATE QUERY hot AS SELECT k, AVG(v) AS v, COUNT(*) AS n FROM TUMBLE(s, ts, INTERVAL '1' HOUR) GROUP BY window_end, k HAVING AVG(v) > 500;
             CREATE QUERY busy AS SELECT k, AVG(v) AS v, COUNT(*) AS n FROM TUMBLE(s, ts, INTERVAL '1' HOUR) GROUP BY window_end, k HAVING COUNT(*) >= 3;
             CREATE QUERY once AS SELECT DISTINCT k, ts, v FROM s;
@@ -87,9 +95,56 @@ final class MeaningSqlTest {
             QUERY x AS SELECT DISTINCT accepted_at, k, ts FROM (SELECT k, ts FROM s UNION ALL SELECT k, ts FROM s) | accepted |
             ALARM x ON once PER k RAISE WHEN AVG(v) > 5 FOR 1 MINUTE | accepted |
             ALARM x ON once PER k RAISE WHEN COUNT(*) > 0 FOR 1 MINUTE | refused | leave out the aggregates
+            QUERY x AS SELECT k FROM day JOIN berlin USING (window_end, k) | accepted |
+            QUERY x AS SELECT k FROM so_far JOIN berlin USING (window_end, k) | accepted |
+            QUERY x AS SELECT k FROM lagos JOIN early USING (window_end, k) | accepted |
+            QUERY x AS SELECT k FROM lagos JOIN berlin USING (window_end, k) | refused | seldom or never
+            QUERY x AS SELECT k FROM early JOIN berlin USING (window_end, k) | refused | seldom or never
+            QUERY x AS SELECT k FROM (SELECT k FROM day UNION ALL SELECT k FROM berlin) JOIN day USING (window_end, k) | accepted |
+            QUERY x AS SELECT ts - ts % 60000 minute FROM s | accepted |
+            QUERY x AS SELECT ts + 5 milliseconds FROM s | accepted |
+            QUERY x AS SELECT ts + k * 5 MINUTES FROM s | refused | this would add milliseconds
+            ALARM x ON (SELECT k, r - h AS d FROM rolling LEFT JOIN hour USING (window_end, k)) PER k RAISE WHEN d > 1 FOR 1 HOUR | refused | one slide
+            ALARM x ON (SELECT k, r, h FROM rolling LEFT JOIN hour USING (window_end, k)) PER k RAISE WHEN r > 1 FOR 1 HOUR | accepted |
+            ALARM x ON TUMBLE((SELECT k, r FROM rolling JOIN hour USING (window_end, k)), window_end, INTERVAL '1' MINUTE) RAISE WHEN MAX(r) > 1 FOR 1 HOUR | refused | one slide
+            ALARM x ON high RAISE WHEN COUNT(*) >= 3 FOR 2 HOURS | accepted |
+            ALARM x ON once PER k RAISE WHEN COALESCE(AVG(v), 0) > 5 FOR 1 MINUTE | refused | leave out the aggregates
+            ALARM x ON once PER k RAISE WHEN 2 * COUNT(*) FILTER (WHERE v > 5) > COUNT(*) FOR 1 MINUTE | refused | leave out the aggregates
+            ALARM x ON once PER k RAISE WHEN CASE WHEN COUNT(*) > 0 THEN MAX(v) ELSE 0 END > 5 FOR 1 MINUTE | refused | leave out the aggregates
+            ALARM x ON once PER k RAISE WHEN COALESCE(SUM(v), 0) / 1000 < 5 FOR 1 MINUTE | accepted |
+            ALARM x ON (SELECT k, SUM(v) AS v FROM hot GROUP BY window_end, k) PER k RAISE WHEN v > 500 | told | stays raised
+            ALARM x ON (SELECT SUM(h) AS v FROM hour WHERE k < 9 GROUP BY window_end) RAISE WHEN v > 500 | accepted |
             """)
     void itIsRefusedToldOrAccepted(String definition, String verdict, String words) {
         assertThat(outcomeOf("CREATE " + definition)).startsWith(verdict).contains(Objects.toString(words, ""));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "LN(AVG(v)) > 1",
+                "GREATEST(MAX(v), -MIN(v)) > 5",
+                "COUNT(*) FILTER (WHERE v > 5) * 1.0 / NULLIF(COUNT(*), 0) > 0.5",
+                "AVG(v) > 5 OR k = 7"
+            })
+    void aHoldThatNoEmptyWindowCanMeetGoesByRows(String condition) {
+        QueryPlan plan = compile("CREATE ALARM x ON once PER k RAISE WHEN " + condition + " FOR 1 MINUTE")
+                .plan();
+
+        assertThat(((QueryPlan.Alarm) plan).rule()).isInstanceOf(AlarmRule.OnRows.class);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            SELECT k FROM rolling JOIN hour USING (window_end, k) | 1
+            SELECT k FROM hour JOIN rolling USING (window_end, k) | 1
+            SELECT k FROM day UNION ALL SELECT k FROM berlin | 24
+            """)
+    void anAlarmJudgesOnlyTheEndsAtWhichItsInputHasRows(String input, int hours) {
+        QueryPlan plan = compile("CREATE QUERY q AS " + input + "; CREATE ALARM x ON q RAISE WHEN k > 5 FOR 2 DAYS")
+                .plan();
+
+        assertThat(Cadence.of(plan).slideMs()).isEqualTo(hours * 3_600_000L);
     }
 
     @Test

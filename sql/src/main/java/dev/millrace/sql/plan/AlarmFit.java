@@ -3,8 +3,8 @@ package dev.millrace.sql.plan;
 import dev.millrace.records.ColumnType;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 public final class AlarmFit {
     private static final String WITHOUT_THE_TEST =
             "put the alarm on a query or a window without that test, or write RAISE WHEN COUNT(*) > 0 to clear a key in any window that has no row for it";
+
+    private static final Set<Operator> CONNECTIVES = Set.of(Operator.AND, Operator.OR, Operator.NOT);
 
     private final QueryPlan source;
     private final AlarmRule.OnCondition rule;
@@ -42,7 +44,9 @@ public final class AlarmFit {
         }
         Rhythm.Kind kind = Rhythm.of(source, read.rhythm()).kind();
         if (kind == Rhythm.Kind.RECORDS || Cadence.of(source).isOfRecords()) {
-            return needsRowsToHold()
+            // An alarm on windows gives its changes window by window, so a count of them is a reading in each.
+            boolean countsByWindow = judgesEmptyWindows() && Cadence.of(source).slideMs() > OwnTime.STEP_MS;
+            return needsRowsToHold() && !countsByWindow
                     ? "these rows come at any time, so an empty window would break the hold of FOR; leave out the aggregates, or put the"
                             + " alarm on a TUMBLE of them, with windows that are long enough to have a row"
                     : null;
@@ -51,32 +55,27 @@ public final class AlarmFit {
         boolean misreadsEmpties = read.rhythm().kind() == Rhythm.Kind.WINDOWS
                 ? rule.raise().holdMs() == 0 && emptyMayMeet(rule.raise())
                 : judgesEmptyWindows();
-        return (kind == Rhythm.Kind.UNEVEN && (needsRowsToHold() || misreadsEmpties)) || holdsOnSparseColumns(read)
+        boolean leavesSomeEmpty = kind == Rhythm.Kind.UNEVEN
+                || (kind == Rhythm.Kind.WINDOWS
+                        && read.rhythm().kind() == Rhythm.Kind.WINDOWS
+                        && Cadence.of(source).sizeMs() < read.rhythm().windows().slideMs());
+        return (leavesSomeEmpty && (needsRowsToHold() || misreadsEmpties)) || holdsOnSparseColumns(read)
                 ? "these results have different slides, or a longer one than the alarm, so some of its windows never have a key's value: that"
                         + " would break the hold of FOR, or pass for silence; give them all one slide, as with TUMBLE(results, window_end, ...)"
                 : null;
     }
 
     private boolean holdsOnSparseColumns(RowTraits traits) {
-        if (traits.sparseColumns().isEmpty()
-                || !(source instanceof QueryPlan.Windowed windows)
-                || !Cadence.of(source).equals(traits.rhythm().grid())) {
-            return false;
-        }
-        Predicate<Expr> isSparse = value ->
-                value instanceof Expr.Input input && traits.sparseColumns().contains(input.index());
-        return triggers()
-                .filter(trigger -> trigger.holdMs() > 0)
-                .anyMatch(trigger -> !mayBeMet(trigger, output -> {
-                    Aggregate aggregate = windows.aggregateIn(output);
-                    if (aggregate != null) {
-                        return isSparse.test(aggregate.argument()) ? ofNoRows(aggregate) : null;
-                    }
-                    int key = output instanceof Expr.Input input ? input.index() - QueryPlan.Windowed.FIRST_KEY : -1;
-                    return key >= 0 && isSparse.test(windows.keys().get(key))
-                            ? new Expr.NullLiteral(output.type())
-                            : null;
-                }));
+        List<Expr> sparse = traits.sparseOutputsOf(source);
+        return !sparse.isEmpty()
+                && triggers()
+                        .filter(trigger -> trigger.holdMs() > 0)
+                        .anyMatch(trigger -> !mayBeMet(trigger, output -> {
+                            Aggregate aggregate = ((QueryPlan.Windowed) source).aggregateIn(output);
+                            return !sparse.contains(output)
+                                    ? null
+                                    : aggregate == null ? new Expr.NullLiteral(output.type()) : ofNoRows(aggregate);
+                        }));
     }
 
     /** Why a key could never clear, if a test of results is the cause. */
@@ -142,21 +141,36 @@ public final class AlarmFit {
     private boolean emptyMayMeet(AlarmRule.Trigger trigger) {
         return source instanceof QueryPlan.Windowed windows
                 && !windows.aggregates().isEmpty()
-                && mayBeMet(trigger, output -> {
-                    Aggregate aggregate = windows.aggregateIn(output);
-                    return aggregate == null ? null : ofNoRows(aggregate);
-                });
+                && emptyIsAReading(trigger.condition(), windows)
+                && mayBeMet(trigger, output -> whenEmpty(windows, output));
+    }
+
+    /** It is none if it makes each of the condition's tests of aggregates NULL. */
+    private boolean emptyIsAReading(Expr condition, QueryPlan.Windowed windows) {
+        if (condition instanceof Expr.Call call && CONNECTIVES.contains(call.operator())) {
+            return call.operands().stream().anyMatch(operand -> emptyIsAReading(operand, windows));
+        }
+        Expr empty = given(condition, output -> whenEmpty(windows, output));
+        return !empty.equals(condition) && !Constants.isNull(Constants.folded(empty));
+    }
+
+    private static @Nullable Expr whenEmpty(QueryPlan.Windowed windows, Expr output) {
+        Aggregate aggregate = windows.aggregateIn(output);
+        return aggregate == null ? null : ofNoRows(aggregate);
     }
 
     /** The function gives the constant that one of the source's outputs has, if it is known. */
     private boolean mayBeMet(AlarmRule.Trigger trigger, Function<Expr, @Nullable Expr> known) {
-        Expr condition = Screen.rewritten(
-                trigger.condition(),
+        return Truth.isPossible(List.of(given(trigger.condition(), known)), List.of());
+    }
+
+    private Expr given(Expr condition, Function<Expr, @Nullable Expr> known) {
+        return Objects.requireNonNull(Screen.rewritten(
+                condition,
                 part -> part instanceof Expr.Input input
                         ? Objects.requireNonNullElse(
                                 known.apply(source.outputs().get(input.index())), part)
-                        : null);
-        return Truth.isPossible(List.of(Objects.requireNonNull(condition)), List.of());
+                        : null));
     }
 
     private static Expr ofNoRows(Aggregate aggregate) {

@@ -131,6 +131,10 @@ public record Rhythm(Kind kind, Cadence windows, Cadence grid, int stampColumn) 
     }
 
     private static boolean hasEveryEndOf(Cadence fine, Cadence coarse) {
+        return divides(fine, coarse) || divides(onPresentClock(fine), onPresentClock(coarse));
+    }
+
+    private static boolean divides(Cadence fine, Cadence coarse) {
         if (fine.equals(coarse) || fine.timing().isMonthly()) {
             return fine.equals(coarse);
         } else if (!Objects.equals(fine.timing().zone(), coarse.timing().zone())) {
@@ -139,6 +143,23 @@ public record Rhythm(Kind kind, Cadence windows, Cadence grid, int stampColumn) 
         long stepMs = coarse.timing().isMonthly() ? DAY_MS : coarse.slideMs();
         return stepMs % fine.slideMs() == 0
                 && coarse.timing().offsetMs() % fine.slideMs() == fine.timing().offsetMs();
+    }
+
+    /** Of tumbling windows. Two zones may keep one time, and a zone that never shifts is only an offset. */
+    private static Cadence onPresentClock(Cadence cadence) {
+        Timing timing = cadence.timing();
+        if (timing.zone() == null) {
+            return cadence;
+        }
+        ZoneHistory zone = timing.zone().present();
+        long offsetMs = Math.floorMod(
+                timing.offsetMs() - TimeUnit.SECONDS.toMillis(zone.firstOffset()), cadence.slideMs());
+        return new Cadence(
+                cadence.slideMs(),
+                cadence.sizeMs(),
+                zone.isFixed() && !timing.isMonthly()
+                        ? new Timing(timing.watermark(), offsetMs, null)
+                        : new Timing(timing.watermark(), timing.layout(), zone));
     }
 
     private static boolean isEven(Cadence cadence) {

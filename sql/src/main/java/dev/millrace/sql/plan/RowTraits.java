@@ -1,7 +1,10 @@
 package dev.millrace.sql.plan;
 
+import dev.millrace.records.ColumnType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,8 +27,54 @@ public record RowTraits(Rhythm rhythm, Screen screen, boolean skipsWindows, List
 
     /** Of a query's results, given those of its stream if that is derived. */
     public static RowTraits of(QueryPlan plan, @Nullable RowTraits read) {
-        return new RowTraits(
-                Rhythm.of(plan, read == null ? null : read.rhythm), Screen.of(plan, read == null ? null : read.screen));
+        if (read == null) {
+            return new RowTraits(Rhythm.of(plan, null), Screen.of(plan, null));
+        }
+        List<Integer> sparse = plan instanceof QueryPlan.Windowed windows
+                ? read.sparseOutputsOf(plan).stream()
+                        .filter(output -> windows.aggregateIn(output) == null
+                                || !Objects.requireNonNull(windows.aggregateIn(output))
+                                        .kind()
+                                        .isCount())
+                        .map(plan.outputs()::indexOf)
+                        .toList()
+                : List.of();
+        return new RowTraits(Rhythm.of(plan, read.rhythm), Screen.of(plan, read.screen), false, sparse);
+    }
+
+    /** Of a query that reads these rows in their own windows: the outputs that have no value to work on where the sparse columns are NULL. */
+    List<Expr> sparseOutputsOf(QueryPlan plan) {
+        if (sparseColumns.isEmpty()
+                || !(plan instanceof QueryPlan.Windowed windows)
+                || !Cadence.of(plan).equals(rhythm.grid())) {
+            return List.of();
+        }
+        IntPredicate isSparse = column -> {
+            int key = column - QueryPlan.Windowed.FIRST_KEY;
+            int aggregate = key - windows.keys().size();
+            return key >= 0
+                    && isNullWhere(
+                            sparseColumns::contains,
+                            aggregate < 0
+                                    ? windows.keys().get(key)
+                                    : windows.aggregates().get(aggregate).argument());
+        };
+        IntPredicate isNull = column -> {
+            Aggregate aggregate = windows.aggregateIn(new Expr.Input(column, ColumnType.BIGINT));
+            return isSparse.test(column) && (aggregate == null || !aggregate.kind().isCount());
+        };
+        return plan.outputs().stream()
+                .filter(output -> isNullWhere(output instanceof Expr.Input ? isSparse : isNull, output))
+                .toList();
+    }
+
+    private static boolean isNullWhere(IntPredicate isNull, Expr value) {
+        Expr given = Screen.rewritten(
+                value,
+                part -> part instanceof Expr.Input input
+                        ? isNull.test(input.index()) ? new Expr.NullLiteral(input.type()) : input
+                        : null);
+        return Constants.isNull(Constants.folded(Objects.requireNonNull(given)));
     }
 
     /** Of a derived stream, given those of each of its inputs. */
@@ -34,7 +83,9 @@ public record RowTraits(Rhythm rhythm, Screen screen, boolean skipsWindows, List
         if (derivation.joins().isEmpty()) {
             Cadence grid = Cadence.ofUnion(
                     derivation.inputs().stream().map(Derivation.Input::cadence).toList());
-            return new RowTraits(
+            return inputs.size() == 1
+                    ? inputs.get(0).from(first)
+                    : new RowTraits(
                             Rhythm.ofUnion(
                                     inputs.stream().map(RowTraits::rhythm).toList(), grid),
                             Screen.ofUnion(
@@ -65,6 +116,8 @@ public record RowTraits(Rhythm rhythm, Screen screen, boolean skipsWindows, List
     private RowTraits from(int first) {
         return new RowTraits(
                 rhythm.stampColumn() == Rhythm.NO_STAMP ? rhythm : rhythm.stampedIn(first + rhythm.stampColumn()),
-                screen.from(first));
+                screen.from(first),
+                false,
+                sparseColumns.stream().map(column -> first + column).toList());
     }
 }

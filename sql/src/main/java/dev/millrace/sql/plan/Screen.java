@@ -85,6 +85,7 @@ public record Screen(List<Test> tests, boolean hidesMore) {
                         && ValueParts.readingsIn(test.condition)
                                 .map(plan::aggregateIn)
                                 .anyMatch(read -> read != null && !read.kind().isCount()));
+        hidesByValue |= ofRows.stream().anyMatch(test -> test.ofResults && isSummedUp(test, plan));
         passed.addAll(onto(plan.keys(), QueryPlan.Windowed.FIRST_KEY, ofRows));
         int column = QueryPlan.Windowed.FIRST_KEY + plan.keys().size();
         for (Aggregate aggregate : plan.aggregates()) {
@@ -98,6 +99,16 @@ public record Screen(List<Test> tests, boolean hidesMore) {
         }
         boolean isCut = plan.ranking() != null && plan.ranking().limit() != Long.MAX_VALUE;
         return new Screen(onto(plan.outputs(), 0, passed), hidesMore || hidesByValue || isCut);
+    }
+
+    /** Whether it reads a value that goes into an aggregate which keeps no bound of it, as a sum does not. */
+    private static boolean isSummedUp(Test test, QueryPlan.Windowed plan) {
+        List<Expr> tested = ValueParts.readingsIn(test.condition).toList();
+        return plan.aggregates().stream()
+                .filter(aggregate -> !aggregate.kind().isCount())
+                .filter(aggregate -> !(IN_RANGE.contains(aggregate.kind()) && isBoundOf(aggregate.argument(), test)))
+                .flatMap(aggregate -> ValueParts.readingsIn(aggregate.argument()))
+                .anyMatch(tested::contains);
     }
 
     private static boolean isBoundOf(Expr value, Test test) {

@@ -1,14 +1,14 @@
 package dev.millrace.sql.plan;
 
+import static dev.millrace.sql.plan.Constants.isNull;
+import static dev.millrace.sql.plan.Constants.order;
+
 import dev.millrace.records.ColumnType;
-import java.math.BigDecimal;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntSupplier;
 
@@ -26,17 +26,8 @@ final class Truth {
     private static final int MOST_STEPS = 50_000;
     private static final Expr ZERO = new Expr.LongLiteral(0, ColumnType.BIGINT);
 
-    private static final Set<Operator> MAY_TURN_NULL = EnumSet.of(
-            Operator.AND,
-            Operator.OR,
-            Operator.IS_NULL,
-            Operator.CASE,
-            Operator.COALESCE,
-            Operator.NULLIF,
-            Operator.FUNCTION);
-
     private static final class Unknown {
-        final NavigableSet<Expr> constants = new TreeSet<>(Truth::order);
+        final NavigableSet<Expr> constants = new TreeSet<>(Constants::order);
 
         /** -1 for NULL. Otherwise the constants have the odd places, in order. */
         int place = -1;
@@ -50,8 +41,8 @@ final class Truth {
     /** Whether one row might meet all of the first conditions, and none of the others. */
     static boolean isPossible(List<Expr> met, List<Expr> unmet) {
         Truth truth = new Truth();
-        List<IntSupplier> wanted = met.stream().map(truth::compile).toList();
-        List<IntSupplier> unwanted = unmet.stream().map(truth::compile).toList();
+        List<IntSupplier> wanted = met.stream().map(Constants::folded).map(truth::compile).toList();
+        List<IntSupplier> unwanted = unmet.stream().map(Constants::folded).map(truth::compile).toList();
         do {
             if (truth.steps > MOST_STEPS
                     || (wanted.stream().allMatch(value -> value.getAsInt() == TRUE)
@@ -140,24 +131,5 @@ final class Truth {
 
     private Unknown unknownFor(Expr value) {
         return unknowns.computeIfAbsent(value, unseen -> new Unknown());
-    }
-
-    private static boolean isNull(Expr value) {
-        return value instanceof Expr.NullLiteral
-                || (value instanceof Expr.Call call
-                        && !MAY_TURN_NULL.contains(call.operator())
-                        && call.operands().stream().anyMatch(Truth::isNull));
-    }
-
-    private static int order(Expr one, Expr other) {
-        return one instanceof Expr.TextLiteral text
-                ? text.value().compareTo(((Expr.TextLiteral) other).value())
-                : numberIn(one).compareTo(numberIn(other));
-    }
-
-    private static BigDecimal numberIn(Expr literal) {
-        return literal instanceof Expr.LongLiteral integer
-                ? BigDecimal.valueOf(integer.value())
-                : new BigDecimal(((Expr.DoubleLiteral) literal).value());
     }
 }

@@ -30,6 +30,9 @@ public record ZoneHistory(String id, int firstOffset, List<Shift> shifts, List<Y
     /** No window that ends after 1970 began, or reaches for an edge, before this. */
     private static final Instant KEPT_FROM = Instant.parse("1969-01-01T00:00:00Z");
 
+    /** Zones whose clocks have agreed since then are taken to keep one time. A plan may not depend on the day when it is made. */
+    private static final Instant PRESENT_FROM = Instant.parse("2026-01-01T00:00:00Z");
+
     public record Shift(long epochSecond, int offsetAfter) {}
 
     /** The parts of a {@link ZoneOffsetTransitionRule}. */
@@ -81,6 +84,21 @@ public record ZoneHistory(String id, int firstOffset, List<Shift> shifts, List<Y
                                 shift.toEpochSecond(), shift.getOffsetAfter().getTotalSeconds()))
                         .toList(),
                 rules.getTransitionRules().stream().map(YearlyShift::of).toList());
+    }
+
+    /** Without its name and its past, so that it equals that of any zone which keeps the same time. */
+    ZoneHistory present() {
+        return new ZoneHistory(
+                "",
+                toRules().getOffset(PRESENT_FROM).getTotalSeconds(),
+                shifts.stream()
+                        .filter(shift -> shift.epochSecond > PRESENT_FROM.getEpochSecond())
+                        .toList(),
+                yearlyShifts);
+    }
+
+    boolean isFixed() {
+        return shifts.isEmpty() && yearlyShifts.isEmpty();
     }
 
     /** The form in which an expression holds it. */

@@ -125,11 +125,12 @@ final class Derivations {
         return origin(tableJoins, hasOwnWindow ? null : cadence, place);
     }
 
-    /** For an alarm with no window of its own. It judges only the windows in which a join can have rows. */
+    /** For an alarm with no window of its own. It judges only the windows in which its input can have rows, even if a join lies further down. */
     Origin originOfAlarm(List<JoinContext> tableJoins, Token place) {
         Rhythm rhythm = traits().rhythm();
-        boolean isJoinOfWindows = !joins.isEmpty() && rhythm.kind() == Rhythm.Kind.WINDOWS;
-        return origin(tableJoins, isJoinOfWindows ? rhythm.windows().overResults() : cadence, place);
+        boolean hasOwnEnds = rhythm.kind() == Rhythm.Kind.WINDOWS
+                && (!joins.isEmpty() || rhythm.windows().slideMs() != cadence.slideMs());
+        return origin(tableJoins, hasOwnEnds ? rhythm.windows().overResults() : cadence, place);
     }
 
     private Origin origin(List<JoinContext> tableJoins, @Nullable Cadence inherited, Token place) {

@@ -59,6 +59,18 @@ final class ExpressionBinder extends SqlBaseVisitor<Expr> {
         return expr;
     }
 
+    /** As a time does that is rounded down, in {@code ts - ts % 60000 minute}. */
+    private static boolean endsInRemainder(ConditionContext condition) {
+        SqlParser.ValueContext value = condition instanceof SqlParser.TestedContext tested ? tested.value() : null;
+        while (value instanceof SqlParser.ArithmeticContext arithmetic) {
+            if (Calls.arithmeticSpelt(arithmetic.operator) == Operator.REMAINDER) {
+                return true;
+            }
+            value = arithmetic.right;
+        }
+        return false;
+    }
+
     /** Elsewhere these words are tests, or the unit of a number that is added to a time. */
     private static void checkBareAlias(SqlParser.ItemContext item, Expr value) {
         String word = Tokens.keyword(item.stop);
@@ -66,7 +78,9 @@ final class ExpressionBinder extends SqlBaseVisitor<Expr> {
         if (Set.of("ISNULL", "NOTNULL").contains(word)) {
             throw SqlErrors.bad(item.stop, word + " is not supported; write IS NULL or IS NOT NULL");
         } else if (item.stop.getType() == SqlLexer.UNIT
+                && !word.startsWith("MILLISECOND")
                 && last.getType() == SqlLexer.INTEGER
+                && !endsInRemainder(item.condition())
                 && value.type() == ColumnType.TIMESTAMP) {
             throw SqlErrors.bad(
                     item.stop,
