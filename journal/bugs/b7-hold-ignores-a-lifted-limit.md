@@ -20,4 +20,10 @@ would need more state, or a replica that had restarted would differ.
 
 An alarm on windows needs none of this, since its hold ends only at a window, whose rows were joined as they came.
 
+**Found afterwards,** by a model that did not write the fix.
+
+- `run` raised such a hold against the lifted limit, where a cluster did not. Its clock for a derived stream stood still between rows, so the hold's last window saw the tables as of the last row.
+  Moving that clock to the end of each jump would have missed a raise whose limit was lifted just after it. So `run` now stops at each change of a followed table.
+- Two cases stay open, with marked tests. A limit that is lifted and put back within the hold breaks one on records, and not one over rows. And an aggregate, as in `AVG(v) > MAX(hi)`, keeps no row to join again.
+
 **Tests.** `JoinedAlarmTest.aHoldIsJudgedAgainWhenItsLimitChanges` and the three after it, and `LiftedLimitsTest`.

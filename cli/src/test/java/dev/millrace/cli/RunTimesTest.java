@@ -105,6 +105,22 @@ class RunTimesTest {
         assertThat(lastColumn(sql, READINGS, prices)).containsExactly(price, "5", "5");
     }
 
+    /** The holds end at 00:30. Key 1's limit is lifted before that, and key 2's after it. */
+    @ParameterizedTest
+    @CsvSource({"r", "(SELECT DISTINCT * FROM r) once"})
+    void aHoldGoesByTheLimitOfItsTimeThoughNoRowComes(String source) throws IOException {
+        String sql = SOURCES.formatted(", WATERMARK FOR ts AS accepted_at - INTERVAL '1' SECOND")
+                + "CREATE ALARM q ON " + source
+                + " JOIN prices USING (k) PER k RAISE WHEN k > price FOR 30 MINUTES REPORT k AS same";
+        String readings = "ts,k\n2026-03-01T00:00:00Z,1\n2026-03-01T00:00:00Z,2\n2026-03-01T02:00:00Z,3\n";
+        String prices = "1,0,\n2,0,\n3,9,\n1,9,2026-03-01T00:20:00Z\n2,9,2026-03-01T00:40:00Z\n";
+
+        assertThat(run(sql, readings, prices, "--as=csv").lines().skip(1))
+                .singleElement()
+                .asString()
+                .contains("2,raised,2026-03-01T00:30:00");
+    }
+
     @Test
     void recordsWithNoTimeArriveWithTheOneAboveHoweverFarUpItIs() throws IOException {
         int timeless = 3_000_000;

@@ -11,7 +11,6 @@ import dev.millrace.engine.derived.Alignment;
 import dev.millrace.engine.derived.DerivedRows;
 import dev.millrace.engine.derived.InputWindow;
 import dev.millrace.engine.table.JoinTimes;
-import dev.millrace.engine.table.Tables;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.WindowGrid;
 import dev.millrace.records.Condition.Derived.Place;
@@ -29,7 +28,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +46,7 @@ final class DerivedRun {
     final List<RegisteredQuery> readers = new ArrayList<>();
     private final Schema schema;
     private final Derivation plan;
-    private final Supplier<Tables> tables;
+    private final RunTables tables;
     private final LongUnaryOperator joinTimeOfEnd;
     private final MegaGraph graph = Engine.newGraph(1);
     private final Alignment alignment;
@@ -82,7 +80,7 @@ final class DerivedRun {
             Schema schema,
             Derivation plan,
             List<RegisteredQuery> inputs,
-            Supplier<Tables> tables,
+            RunTables tables,
             LongUnaryOperator joinTimeOfEnd,
             Consumer<ResultBlock> results) {
         this.streamId = streamId;
@@ -226,7 +224,7 @@ final class DerivedRun {
             DerivedRows.Piece piece = rows.cut(unread, end, PIECE_BYTES, Integer.MAX_VALUE);
             graph.fold(
                     new LoggedRows(streamId, schema, time, offset, piece.rows().bytes(), NONE_SKIPPED, watermark),
-                    tables.get(),
+                    tables.now(),
                     List.of(lane.foldFor(time)));
             offset += piece.rows().rowCount();
             moveTo(piece.to().through());
@@ -243,6 +241,32 @@ final class DerivedRun {
                 alarmsEnded = true;
                 readers.stream().filter(RegisteredQuery::isAlarm).forEach(alarm -> lane.shard.end(alarm.id(), time));
             }
+            if (watermark < completeUntil && readers.stream().anyMatch(RegisteredQuery::isAlarm)) {
+                passTableChanges(end);
+            }
+            closeThrough(end);
+        }
+    }
+
+    /** An alarm must see each change between the same two windows as on a cluster, though they have no rows. */
+    private void passTableChanges(long end) {
+        for (long change = tables.nextChangeAfter(time);
+                change != Long.MAX_VALUE && change <= joinTimeOfEnd.applyAsLong(end);
+                change = tables.nextChangeAfter(time)) {
+            long before = watermark;
+            for (long after = end; after - before > 1; ) {
+                long middle = before + (after - before) / 2;
+                boolean closesFirst = joinTimeOfEnd.applyAsLong(middle) < change;
+                before = closesFirst ? middle : before;
+                after = closesFirst ? after : middle;
+            }
+            closeThrough(before);
+            time = Math.max(time, change);
+        }
+    }
+
+    private void closeThrough(long end) {
+        if (end > watermark) {
             watermark = end;
             lane.shard.moveWatermark(streamId, ++time, watermark);
             lane.reach(time);

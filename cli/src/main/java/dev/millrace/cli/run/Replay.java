@@ -285,7 +285,7 @@ final class Replay {
                     reader.schema(),
                     plan,
                     inputs,
-                    tables::now,
+                    tables,
                     end -> joinTimeOf(inputs, end, tables),
                     this::give);
             run.tellsOfEmptyWindows = script.withInputs(List.of(reader)).stream()

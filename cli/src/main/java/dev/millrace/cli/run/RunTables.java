@@ -61,6 +61,14 @@ final class RunTables {
         }
     }
 
+    /** Of a table that some alarm follows. It is {@code Long.MAX_VALUE} if there is none. */
+    long nextChangeAfter(long time) {
+        return tables.entrySet().stream()
+                .filter(table -> followers.containsKey(table.getKey()))
+                .mapToLong(table -> table.getValue().nextChangeAfter(time))
+                .reduce(Long.MAX_VALUE, Math::min);
+    }
+
     Tables now() {
         return new Tables(tables);
     }

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.testkit.KnownBug;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -31,6 +34,37 @@ final class LiftedLimitsTest {
                 .asString()
                 .startsWith("2 raised")
                 .doesNotContain("1 raised");
+    }
+
+    @KnownBug(value = "B7", shows = "changes against a lifted limit")
+    @Test
+    void anAggregateOverRowsGoesByItToo() {
+        assertThat(changesAfter("AVG(v) > MAX(hi)", 200))
+                .as("changes against a lifted limit")
+                .isEmpty();
+    }
+
+    @KnownBug(value = "B7", shows = "changes against a lifted limit")
+    @Test
+    void aLimitThatIsLiftedForAWhileBreaksAHoldOverRows() {
+        assertThat(changesAfter("v > hi", 200, 100))
+                .as("changes against a lifted limit")
+                .isEmpty();
+    }
+
+    private static List<ResultLine.Window> changesAfter(String condition, int... limits) {
+        Desk desk = new Desk("""
+                CREATE STREAM s (ts TIMESTAMP, k INT, feeder INT, v BIGINT, WATERMARK FOR ts AS accepted_at - INTERVAL '1' SECOND);
+                CREATE TABLE limits (feeder INT PRIMARY KEY, hi BIGINT); INSERT INTO limits VALUES (17, 100);
+                CREATE ALARM q ON (SELECT DISTINCT * FROM s) once JOIN limits USING (feeder) PER k RAISE WHEN %s FOR 10 SECONDS""".formatted(condition));
+        desk.world.runFor(3_000);
+        desk.send(null, row(desk, 1, 17));
+        for (int limit : limits) {
+            desk.world.runFor(3_000);
+            desk.sql("UPDATE limits SET hi = " + limit + " WHERE feeder = 17");
+        }
+        desk.world.runFor(12_000);
+        return Desk.only(ResultLine.Window.class, desk.follow(new Cursor("q", 0L)));
     }
 
     private static String row(Desk desk, int k, int feeder) {

@@ -99,8 +99,7 @@ final class Constants {
                 call.type() == ColumnType.DOUBLE
                         ? new Expr.DoubleLiteral(numberIn(first).doubleValue())
                         : call;
-            default ->
-                call.operator().isComparison() ? truthOf(call.operator().holdsFor(order(first, last))) : call;
+            default -> call.operator().isComparison() ? truthOf(call.operator().holdsFor(order(first, last))) : call;
         };
     }
 

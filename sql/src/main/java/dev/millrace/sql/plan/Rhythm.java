@@ -152,8 +152,8 @@ public record Rhythm(Kind kind, Cadence windows, Cadence grid, int stampColumn) 
             return cadence;
         }
         ZoneHistory zone = timing.zone().present();
-        long offsetMs = Math.floorMod(
-                timing.offsetMs() - TimeUnit.SECONDS.toMillis(zone.firstOffset()), cadence.slideMs());
+        long offsetMs =
+                Math.floorMod(timing.offsetMs() - TimeUnit.SECONDS.toMillis(zone.firstOffset()), cadence.slideMs());
         return new Cadence(
                 cadence.slideMs(),
                 cadence.sizeMs(),

@@ -61,7 +61,8 @@ public record RowTraits(Rhythm rhythm, Screen screen, boolean skipsWindows, List
         };
         IntPredicate isNull = column -> {
             Aggregate aggregate = windows.aggregateIn(new Expr.Input(column, ColumnType.BIGINT));
-            return isSparse.test(column) && (aggregate == null || !aggregate.kind().isCount());
+            return isSparse.test(column)
+                    && (aggregate == null || !aggregate.kind().isCount());
         };
         return plan.outputs().stream()
                 .filter(output -> isNullWhere(output instanceof Expr.Input ? isSparse : isNull, output))
@@ -86,11 +87,15 @@ public record RowTraits(Rhythm rhythm, Screen screen, boolean skipsWindows, List
             return inputs.size() == 1
                     ? inputs.get(0).from(first)
                     : new RowTraits(
-                            Rhythm.ofUnion(
-                                    inputs.stream().map(RowTraits::rhythm).toList(), grid),
-                            Screen.ofUnion(
-                                    inputs.stream().map(RowTraits::screen).toList()))
-                    .from(first);
+                                    Rhythm.ofUnion(
+                                            inputs.stream()
+                                                    .map(RowTraits::rhythm)
+                                                    .toList(),
+                                            grid),
+                                    Screen.ofUnion(inputs.stream()
+                                            .map(RowTraits::screen)
+                                            .toList()))
+                            .from(first);
         }
         RowTraits joined = inputs.get(0).from(first);
         for (int input = 1; input < inputs.size(); input++) {

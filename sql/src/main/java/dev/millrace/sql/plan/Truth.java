@@ -41,8 +41,10 @@ final class Truth {
     /** Whether one row might meet all of the first conditions, and none of the others. */
     static boolean isPossible(List<Expr> met, List<Expr> unmet) {
         Truth truth = new Truth();
-        List<IntSupplier> wanted = met.stream().map(Constants::folded).map(truth::compile).toList();
-        List<IntSupplier> unwanted = unmet.stream().map(Constants::folded).map(truth::compile).toList();
+        List<IntSupplier> wanted =
+                met.stream().map(Constants::folded).map(truth::compile).toList();
+        List<IntSupplier> unwanted =
+                unmet.stream().map(Constants::folded).map(truth::compile).toList();
         do {
             if (truth.steps > MOST_STEPS
                     || (wanted.stream().allMatch(value -> value.getAsInt() == TRUE)
