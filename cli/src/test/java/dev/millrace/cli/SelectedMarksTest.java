@@ -76,6 +76,18 @@ class SelectedMarksTest {
             SELECT SUM(wh) FROM used GROUP BY gap                                       | gap
             SELECT SUM(wh) FROM (SELECT * FROM used)                                    | gap
             SELECT SUM(gap) FROM counts                                                 | partial
+            SELECT SUM(wh) FROM (SELECT * FROM used) WHERE NOT gap OR meter = 1         | gap
+            SELECT SUM(wh) FROM (SELECT * FROM (SELECT * FROM used)) WHERE gap = gap    | gap
+            SELECT wh FROM (SELECT * FROM used ORDER BY wh DESC LIMIT 2) WHERE NOT gap  | gap
+            SELECT n FROM (SELECT SUM(wh) n, COUNT(gap) c FROM used) WHERE c > 0        | gap
+            SELECT SUM(wh), MAX(gap) FROM used WHERE wh < 100                           | gap
+            SELECT * FROM used WHERE wh < 100 AND window_end <= '2020-01-01 00:03Z'     | gap
+            SELECT * FROM used WHERE wh < 100 ORDER BY window_end DESC                  | gap
+            SELECT * FROM used WHERE wh > 100                                           |
+            SELECT wh FROM (SELECT wh, gap OR partial AS bad FROM used) WHERE NOT bad   |
+            SELECT n FROM (SELECT gap g, SUM(wh) n FROM used GROUP BY gap) WHERE NOT g  |
+            SELECT SUM(wh) FROM used GROUP BY gap HAVING NOT gap                        |
+            SELECT wh FROM (SELECT * FROM used) WHERE window_end < '2020-01-01 00:03Z'  |
             SELECT * FROM used                                                          |
             SELECT wh, gap FROM used                                                    |
             SELECT SUM(wh), gap FROM used GROUP BY gap                                  |

@@ -4,7 +4,6 @@ import dev.millrace.cluster.definitions.KeptResults;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.delivery.Subscription;
 import dev.millrace.cluster.tables.TableVersion;
-import dev.millrace.engine.sharing.Exprs;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.Name;
 import dev.millrace.server.postgres.wire.PgException;
@@ -16,7 +15,6 @@ import dev.millrace.sql.plan.ReadPlan;
 import dev.millrace.sql.plan.SessionFacts;
 import dev.millrace.sql.planner.ReadPlanner;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -77,14 +75,11 @@ public final class Select {
 
     /** Nothing is read until they are pulled. */
     public Rows rows(ReadPlan plan) {
-        BitSet all = new BitSet();
-        all.set(0, plan.outputs().size());
-        return rows(plan, all);
+        return rows(plan, Wanted.allOf(plan));
     }
 
-    /** @param heeded the outputs that are shown, or that a SELECT above this one chooses its rows by */
-    private Rows rows(ReadPlan plan, BitSet heeded) {
-        return skip(rowsBeforeOffset(plan, HiddenMarks.inputsOf(plan, heeded)), plan.offset());
+    private Rows rows(ReadPlan plan, Wanted outputs) {
+        return skip(rowsBeforeOffset(plan, outputs.under(plan)), plan.offset());
     }
 
     /** The cluster's time. */
@@ -131,10 +126,9 @@ public final class Select {
         }
     }
 
-    private Source sourceFor(ReadPlan plan, BitSet shown) {
+    private Source sourceFor(ReadPlan plan, Wanted wanted) {
         if (inner != null) {
-            Exprs.forEachInput(plan.where(), shown::set);
-            return new RowsScan(inner.rows(Objects.requireNonNull(innerPlan), shown));
+            return new RowsScan(inner.rows(Objects.requireNonNull(innerPlan), wanted));
         } else if (table != null) {
             return RowsScan.of(table);
         } else if (kept == null) {
@@ -151,24 +145,24 @@ public final class Select {
         }
         return planner.readsRaised()
                 ? RaisedScan.ofAlarm(context, kept.query())
-                : marksOf(kept, plan, shown).watch(new WindowScan(context, kept, rangeOf(plan.where(), kept)));
+                : marksOf(kept, wanted).watch(new WindowScan(context, kept, rangeOf(plan.where(), kept)));
     }
 
-    private HiddenMarks marksOf(KeptResults results, ReadPlan plan, BitSet shown) {
-        return new HiddenMarks(context, results, input.columns(), plan.where(), shown);
+    private HiddenMarks marksOf(KeptResults results, Wanted wanted) {
+        return new HiddenMarks(context, results, input.columns(), wanted);
     }
 
-    private Rows rowsBeforeOffset(ReadPlan plan, BitSet shown) {
+    private Rows rowsBeforeOffset(ReadPlan plan, Wanted wanted) {
         if (plan.groups() != null) {
-            return rank(Stream.of(new GroupScan(context, sourceFor(plan, shown), plan.groups())), plan);
+            return rank(Stream.of(new GroupScan(context, sourceFor(plan, wanted), plan.groups())), plan);
         } else if (kept == null
                 || planner.readsRaised()
                 || kept.query().registration().keepsLatestRows()) {
-            return rank(Stream.of(sourceFor(plan, shown)), plan);
+            return rank(Stream.of(sourceFor(plan, wanted)), plan);
         }
         KeptResults results = kept;
         WindowRange range = rangeOf(plan.filter(), results);
-        HiddenMarks marks = marksOf(results, plan, shown);
+        HiddenMarks marks = marksOf(results, wanted);
         List<Ranking.SortKey> keys = plan.ranking().keys();
         boolean byWindow = !keys.isEmpty() && keys.get(0).value().equals(Relation.WINDOW_END);
         if (byWindow && keys.get(0).descending()) {
