@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Table {
     private static final int LEAST_CAPACITY = 16;
+    private static final int SMALL_PER_SPARE = 2;
+    private static final int LARGE_PER_SPARE = 5;
 
     /** Fewer replaced rows than this are not worth a rebuild. */
     private static final int LEAST_GARBAGE = 256;
@@ -226,8 +228,15 @@ public final class Table {
         return new Table(schema, new RowStore(schema, capacityFor(rows, schema)), Versions.empty(), horizon);
     }
 
+    /** The most room for later rows that tables of this size make as they grow. */
+    public static long mostSpareBytes(long bytes) {
+        return Math.max(Math.min(bytes, LARGE_BYTES) / SMALL_PER_SPARE, bytes / LARGE_PER_SPARE);
+    }
+
     private static int capacityFor(int rows, Schema schema) {
-        return LEAST_CAPACITY + rows + rows / (rows * TableSizes.rowBytes(schema) > LARGE_BYTES ? 5 : 2);
+        return LEAST_CAPACITY
+                + rows
+                + rows / (rows * TableSizes.rowBytes(schema) > LARGE_BYTES ? LARGE_PER_SPARE : SMALL_PER_SPARE);
     }
 
     private Table with(long since, ColumnBatch batch, int[] positions, int count) {

@@ -61,6 +61,27 @@ final class LongerRetentionTest {
         assertThat(windows("q")).hasSize(1);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void alsoThoseOfASlicedQueryWhenEachDiskIsReplaced(boolean isSlicedFirst) {
+        String rule = SUMS + ", kw";
+        create(rule, "20 seconds");
+        if (isSlicedFirst) {
+            desk.slice("q");
+        }
+        send(6);
+        if (!isSlicedFirst) {
+            desk.slice("q");
+        }
+        desk.sql("CREATE OR REPLACE " + rule.formatted("30 days"));
+        desk.fleet.hosts().forEach(host -> {
+            host.machine().kill();
+            host.machine().disk().wipe();
+            desk.world.runFor(40_000);
+        });
+        assertThat(windows("q")).map(Desk::valuesOf).containsExactly(List.of(6L));
+    }
+
     @Test
     void alsoThoseOfEarlierDefinitions() {
         create(ALERT, "20 seconds");

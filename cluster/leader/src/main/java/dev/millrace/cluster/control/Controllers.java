@@ -11,9 +11,11 @@ import dev.millrace.cluster.sequencer.commands.Decision;
 import dev.millrace.cluster.ticks.Envelope;
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.ticks.Vouch;
+import dev.millrace.cluster.ticks.WindowsClaim;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClockDoubt;
 import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.Submission;
 import java.util.ArrayList;
@@ -173,6 +175,14 @@ public final class Controllers implements Control {
     @Override
     public Submission.Definitions admit(Submission.Definitions request) {
         return statements.admit(request);
+    }
+
+    @Override
+    public List<WindowsClaim> windowsClaims() {
+        return view.members().stream()
+                .filter(Member::up)
+                .map(member -> reports.accountsOf(member).windowsClaim())
+                .toList();
     }
 
     @Override

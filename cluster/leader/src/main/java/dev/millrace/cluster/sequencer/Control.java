@@ -5,6 +5,7 @@ import dev.millrace.cluster.sequencer.commands.Decision;
 import dev.millrace.cluster.ticks.Envelope;
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.ticks.Vouch;
+import dev.millrace.cluster.ticks.WindowsClaim;
 import dev.millrace.cluster.view.Submission;
 import java.util.List;
 
@@ -24,6 +25,9 @@ public interface Control {
 
     /** Gives what to propose for the request: itself, or its refusal. */
     Submission.Definitions admit(Submission.Definitions request);
+
+    /** Of each node that is up, as it last reported. */
+    List<WindowsClaim> windowsClaims();
 
     /** The voters that should lead in place of this one. Empty unless it is holding the ticks up. */
     List<String> betterLeaders();

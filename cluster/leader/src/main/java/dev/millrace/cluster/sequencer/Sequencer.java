@@ -102,7 +102,10 @@ public final class Sequencer implements Root {
         stepWitness = new StepWitness(state.view());
         textsAndReplies = environment.memory().share(MemoryUse.CATALOG).newHolding();
         tableLoads = new TableLoads(
-                state.view(), environment.memory().share(MemoryUse.TABLES), () -> tableBytes.getAsLong());
+                state.view(),
+                environment.memory().share(MemoryUse.TABLES),
+                () -> tableBytes.getAsLong(),
+                control::windowsClaims);
     }
 
     /** Throws {@link MalformedBytesException} unless this release can read the command. */

@@ -2,6 +2,7 @@ package dev.millrace.cluster.sequencer;
 
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.ticks.Envelope;
+import dev.millrace.cluster.ticks.WindowsClaim;
 import dev.millrace.cluster.view.Caller;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Definition;
@@ -9,17 +10,22 @@ import dev.millrace.cluster.view.Outcome;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.engine.table.TableSizes;
+import dev.millrace.engine.time.Edition;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
 import dev.millrace.records.encoding.RowsReader;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Entry nodes do not know of each other's loads, which may each fit and together not. The leader sees them all, and proposes a refusal
  * in place of one that has no room. Its producer tries again, and is then judged by the tables as they have become.
+ * Nor do entry nodes know of each other's windows, so it also refuses a load that some node's {@link WindowsClaim} does.
  */
 final class TableLoads {
     /** Statements may pass the limit by this part of the share until the next cut, so that rows can always be changed and deleted. */
@@ -28,30 +34,41 @@ final class TableLoads {
     /** For a table that the same request creates. */
     private static final long WIDEST_ROW_BYTES = 10L * Limits.COLUMNS;
 
-    private static final List<Definition> REFUSAL = List.of(new Definition.OfRefusal(new Outcome.Refused(
-            ErrorCode.OVERLOADED, "other changes are taking the room for tables; nothing was applied")));
+    private static final List<Definition> REFUSAL =
+            refusal(ErrorCode.OVERLOADED, "other changes are taking the room for tables; nothing was applied");
 
     private final ClusterView view;
     private final MemoryAccount.Share memory;
     private final LongSupplier loggedBytes;
+    private final Supplier<List<WindowsClaim>> claims;
     private final TreeMap<Long, Long> proposedBytesByTime = new TreeMap<>();
     private final TreeMap<Long, Long> overdraftsByTime = new TreeMap<>();
     private long weighedAt;
     private long takenBytes;
 
     /** {@code loggedBytes} is what the tables will take once they have every change that is in the log. */
-    TableLoads(ClusterView view, MemoryAccount.Share memory, LongSupplier loggedBytes) {
+    TableLoads(
+            ClusterView view,
+            MemoryAccount.Share memory,
+            LongSupplier loggedBytes,
+            Supplier<List<WindowsClaim>> claims) {
         this.view = view;
         this.memory = memory;
         this.loggedBytes = loggedBytes;
+        this.claims = claims;
     }
 
     /** Gives what to propose for the tick of this time. */
     Envelope judge(Envelope envelope, long time) {
         if (envelope.submission() instanceof Submission.SyncedBatch synced) {
-            return takes(bytesOf(synced.batch()), time, false)
-                    ? envelope
-                    : with(new Submission.Definitions(Caller.ANYONE, REFUSAL, null, 0), envelope);
+            long bytes = bytesOf(synced.batch());
+            if (bytes == 0) {
+                return envelope;
+            }
+            return refusalForWindows(bytes, time)
+                    .or(() -> takes(bytes, time, false) ? Optional.empty() : Optional.of(REFUSAL))
+                    .map(refusal -> with(new Submission.Definitions(Caller.ANYONE, refusal, null, 0), envelope))
+                    .orElse(envelope);
         } else if (envelope.submission() instanceof Submission.Definitions request
                 && !takes(bytesOf(request), time, true)) {
             return with(
@@ -61,15 +78,39 @@ final class TableLoads {
         return envelope;
     }
 
-    private boolean takes(long bytes, long time, boolean mayOverdraw) {
-        if (bytes == 0) {
-            return true;
+    private Optional<List<Definition>> refusalForWindows(long bytes, long time) {
+        if (!entryNodesSpareRepeats()) {
+            return Optional.empty();
         }
+        weigh(time);
+        return claims.get().stream()
+                .flatMap(claim -> Stream.ofNullable(claim.refusalOf(takenBytes + bytes)))
+                .findFirst()
+                .map(error -> refusal(ErrorCode.LIMIT_EXCEEDED, String.valueOf(error.getMessage())));
+    }
+
+    /** An earlier release would pass a final refusal on even to a request that was applied before. */
+    private boolean entryNodesSpareRepeats() {
+        return view.follows(Edition.NINTH);
+    }
+
+    private static List<Definition> refusal(ErrorCode code, String message) {
+        return List.of(new Definition.OfRefusal(new Outcome.Refused(code, message)));
+    }
+
+    private void weigh(long time) {
         if (weighedAt != time) {
             weighedAt = time;
             proposedBytesByTime.headMap(view.time(), true).clear();
             takenBytes = sumOf(proposedBytesByTime) + loggedBytes.getAsLong();
         }
+    }
+
+    private boolean takes(long bytes, long time, boolean mayOverdraw) {
+        if (bytes == 0) {
+            return true;
+        }
+        weigh(time);
         if (takenBytes + bytes > memory.limitBytes()) {
             overdraftsByTime.headMap(view.cut().time(), true).clear();
             if (!mayOverdraw

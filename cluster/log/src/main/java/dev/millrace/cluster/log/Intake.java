@@ -54,7 +54,7 @@ final class Intake {
     private final HoldUps holdUps;
     private final ClockWitness clockWitness;
     private final MemoryAccount.Share memory;
-    private final MemoryAccount.Share tables;
+    private final MemoryAccount account;
     private final ZeroBasedStreams zeroBased;
     private final Rejections rejections;
     private long recordsEntered;
@@ -79,7 +79,7 @@ final class Intake {
         this.parsing = new Parsers(environment);
         this.packer = new Packer(environment, ticks, copier);
         this.memory = environment.memory().share(MemoryUse.INGEST);
-        this.tables = environment.memory().share(MemoryUse.TABLES);
+        this.account = environment.memory();
     }
 
     static MillraceException notJoined() {
@@ -214,7 +214,7 @@ final class Intake {
                     ticket);
             long tableBytes = stream.schema().isTable() ? TableSizes.bytesOf(stream.schema(), rows) : 0;
             Runnable take = () -> {
-                MillraceException noRoom = tableBytes == 0 ? null : TableRoom.refusalOf(tableBytes, tables);
+                MillraceException noRoom = tableBytes == 0 ? null : TableRoom.refusalOfLoad(tableBytes, account);
                 if (noRoom != null) {
                     packer.refuseUnlessRepeat(stream, parcel, noRoom);
                     return;
@@ -263,7 +263,8 @@ final class Intake {
         private final Consumer<Bytes> onParsed;
         private final CompletableFuture<Ack> reply;
         private final MemoryAccount.Share.Holding memory = Intake.this.memory.newHolding();
-        private final MemoryAccount.Share.Holding tableRoom = tables.newHolding();
+        private final MemoryAccount.Share.Holding tableRoom =
+                account.share(MemoryUse.TABLES).newHolding();
         private int streamId;
         private @Nullable Name rejectedStream;
         private @Nullable Stamps stamps;

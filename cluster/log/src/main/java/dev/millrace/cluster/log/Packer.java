@@ -14,6 +14,7 @@ import dev.millrace.cluster.view.Patience;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.records.Ack;
+import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Invariants;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Watermark;
@@ -145,8 +146,11 @@ final class Packer {
 
     /** A request that was applied before gets its first reply, whatever stands in its way now. */
     void refuseUnlessRepeat(StreamInfo stream, ParsedRequest parcel, MillraceException refusal) {
-        Submission.Request request = parcel.request();
-        ParsedRequest.Answer answer = parcel.answer();
+        refuseUnlessRepeat(stream, parcel.request(), parcel.answer(), refusal);
+    }
+
+    private void refuseUnlessRepeat(
+            StreamInfo stream, Submission.Request request, ParsedRequest.Answer answer, MillraceException refusal) {
         if (request.number() == null) {
             answer.fail(refusal);
             return;
@@ -216,6 +220,12 @@ final class Packer {
                 && ticks.view().time() > deadline
                 && clock.steadyMs() - batch.closedAtMs < Patience.STALL_MS) {
             send(batch);
+        } else if (outcome instanceof Outcome.Refused refused
+                && refused.code() == ErrorCode.LIMIT_EXCEEDED
+                && batch.stream.schema().isTable()) {
+            for (int i = 0; i < batch.requests.size(); i++) {
+                refuseUnlessRepeat(batch.stream, batch.requests.get(i), batch.answers.get(i), refused.toException());
+            }
         } else {
             answer(batch.requests, batch.answers, outcome);
         }

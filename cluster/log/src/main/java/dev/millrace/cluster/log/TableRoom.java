@@ -1,6 +1,8 @@
 package dev.millrace.cluster.log;
 
 import dev.millrace.cluster.runtime.MemoryAccount;
+import dev.millrace.cluster.runtime.MemoryUse;
+import dev.millrace.cluster.ticks.WindowsClaim;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import org.jspecify.annotations.Nullable;
@@ -8,6 +10,13 @@ import org.jspecify.annotations.Nullable;
 /** Every node must apply what is in the log, so a table's rows get in only if the tables have room for them. */
 public final class TableRoom {
     private TableRoom() {}
+
+    /** Null if a load of so many bytes fits, and leaves this node's windows their room. */
+    static @Nullable MillraceException refusalOfLoad(long bytes, MemoryAccount memory) {
+        MemoryAccount.Share tables = memory.share(MemoryUse.TABLES);
+        MillraceException refusal = refusalOf(bytes, tables);
+        return refusal != null ? refusal : WindowsClaim.of(memory).refusalOf(tables.usedBytes() + bytes);
+    }
 
     /** Null if so many more bytes fit. */
     public static @Nullable MillraceException refusalOf(long bytes, MemoryAccount.Share tables) {

@@ -77,6 +77,16 @@ public record Accounts(
                 : memoryUsed[USES.indexOf(MemoryUse.CATALOG)] + memoryUsed[USES.indexOf(MemoryUse.TABLES)];
     }
 
+    public WindowsClaim windowsClaim() {
+        return memoryUsed.length < USES.size()
+                ? new WindowsClaim(0, 0, 0, 0)
+                : new WindowsClaim(
+                        memoryUsed[USES.indexOf(MemoryUse.WINDOWS)],
+                        memoryLimits[USES.indexOf(MemoryUse.WINDOWS)],
+                        memoryUsed[USES.indexOf(MemoryUse.CATALOG)],
+                        memoryUsed[USES.indexOf(MemoryUse.TABLES)]);
+    }
+
     public List<Share> memory() {
         return IntStream.range(0, memoryUsed.length)
                 .mapToObj(use ->

@@ -30,7 +30,8 @@ record Wanted(BitSet columns, List<Expr> conditions) {
 
     /** If this is of the plan's outputs, the same of the rows that it reads. */
     Wanted under(ReadPlan plan) {
-        Wanted ranked = madeOf(plan.outputs().stream().map(ReadPlan.Named::value).toList());
+        Wanted ranked =
+                madeOf(plan.outputs().stream().map(ReadPlan.Named::value).toList());
         // A row that is left out above may still have taken another's place.
         boolean isCut = plan.offset() > 0 || plan.ranking().limit() != Long.MAX_VALUE;
         Wanted filtered = (isCut ? new Wanted(ranked.columns, List.of()) : ranked).and(plan.filter());
@@ -48,9 +49,11 @@ record Wanted(BitSet columns, List<Expr> conditions) {
                 .toList();
         Stream<Expr> bounds = Stream.<Expr>generate(() -> new Expr.NullLiteral(Relation.WINDOW_END.type()))
                 .limit(FIRST_KEY);
-        Stream<Expr> rest =
-                Stream.concat(groups.keys().stream(), groups.aggregates().stream().map(Aggregate::argument));
-        return new Wanted(columns, onKeys).madeOf(Stream.concat(bounds, rest).toList()).and(groups.filter());
+        Stream<Expr> rest = Stream.concat(
+                groups.keys().stream(), groups.aggregates().stream().map(Aggregate::argument));
+        return new Wanted(columns, onKeys)
+                .madeOf(Stream.concat(bounds, rest).toList())
+                .and(groups.filter());
     }
 
     private Wanted madeOf(List<Expr> values) {
@@ -65,14 +68,17 @@ record Wanted(BitSet columns, List<Expr> conditions) {
     }
 
     private Wanted and(Expr filter) {
-        return new Wanted(columns, Stream.concat(conditions.stream(), conjunctsOf(filter)).toList());
+        return new Wanted(
+                columns, Stream.concat(conditions.stream(), conjunctsOf(filter)).toList());
     }
 
     private static Expr over(List<Expr> values, Expr expr) {
         if (expr instanceof Expr.Call call) {
             return new Expr.Call(
                     call.operator(),
-                    call.operands().stream().map(operand -> over(values, operand)).toList(),
+                    call.operands().stream()
+                            .map(operand -> over(values, operand))
+                            .toList(),
                     call.type());
         }
         return expr instanceof Expr.Input input ? values.get(input.index()) : expr;

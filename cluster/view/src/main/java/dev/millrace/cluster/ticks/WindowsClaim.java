@@ -1,0 +1,40 @@
+package dev.millrace.cluster.ticks;
+
+import dev.millrace.cluster.runtime.MemoryAccount;
+import dev.millrace.cluster.runtime.MemoryUse;
+import dev.millrace.engine.table.Table;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.MillraceException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one node's windows leave for loads into tables. Past half of the state they make way for a statement, by stopping if need be. A load can
+ * be sent again, and a stopped query cannot go on, so there the load makes way.
+ *
+ * @param roomBytes what the catalog and the tables leave for windows
+ */
+public record WindowsClaim(long windowsBytes, long roomBytes, long catalogBytes, long tablesBytes) {
+    public static WindowsClaim of(MemoryAccount memory) {
+        return new WindowsClaim(
+                memory.share(MemoryUse.WINDOWS).usedBytes(),
+                memory.share(MemoryUse.WINDOWS).limitBytes(),
+                memory.share(MemoryUse.CATALOG).usedBytes(),
+                memory.share(MemoryUse.TABLES).usedBytes());
+    }
+
+    /** Null if the tables may come to take so much, and the spare rows that they grow by. */
+    public @Nullable MillraceException refusalOf(long grownBytes) {
+        long keptBytes = windowsBytes + windowsBytes / 4;
+        long stateBytes = roomBytes + catalogBytes + tablesBytes;
+        if (keptBytes <= stateBytes / 2
+                || keptBytes + catalogBytes + grownBytes + Table.mostSpareBytes(grownBytes) <= stateBytes) {
+            return null;
+        }
+        return new MillraceException(
+                ErrorCode.LIMIT_EXCEEDED,
+                "these rows could take memory that running queries need, which would stop a query for good: a node's windows use "
+                        + (windowsBytes >> 20) + " of the " + (roomBytes >> 20)
+                        + " MiB that tables leave them; nothing was applied. Drop a large query, delete rows with SQL,"
+                        + " or give the nodes more memory");
+    }
+}

@@ -1,0 +1,23 @@
+# A load into a table stopped running queries for good
+
+**Found by** a model reading the limits, and then shown in the simulator.
+
+**How it showed.** Twelve alarms took a quarter of a node's heap. A table was loaded in small pieces, each of which was accepted, and seven of the alarms were stopped with "no node has room". On five nodes it was six.
+
+**Cause.** Tables leave windows at most 20% of the heap, so that a greedy query cannot lock statements out. Loads went by the same rule, though a refused load loses nothing, and a stopped alarm loses its keys.
+
+**Fix.** `WindowsClaim` refuses a load with 413 unless a node's windows keep a quarter more than they use. Statements keep the old rule. The entry node asks it with the load's exact size, texts included.
+From level 9 the leader asks it too, for each node that is up, since the entry node may hold none of the large forks. The entry node then looks each numbered request up, so a repeat still gets its first reply. A node of 0.5.0 would not, which is why that waits for the level.
+
+| Also considered | Against it |
+|---|---|
+| Leave windows exactly what keeps them from being full | A load in pieces would stop just short of that, and the next new key would stop a query |
+| Half as much again, as below 20% | No load at all would get in once windows took 27% of the heap. With a quarter it is 32%, and they are stopped at 36% |
+| Count only the rows | A table grows by a half or a fifth at once. In the test, one such step took 9% of the heap |
+| Answer 429 from the leader | The entry node would find room, so the producer would try for ever |
+
+**What is left.** It goes by what windows use at the time. A long tumbling window that is nearly empty during the load may outgrow the smaller room later, and is then stopped as for any growth.
+
+**Cost.** The growth is allowed for even if the table has spare rows, so a load may be refused that would have fitted.
+
+**Tests.** `CrowdingLoadsTest`.
