@@ -48,6 +48,22 @@ at 100 requests a second, so the table also notes when it forgot one.
 The word carries its tick's time, and spares only windows that end later, so a replica that has read ahead gives the same marks as one that has not. The view keeps it, as it does holds, so checkpoints are unchanged and nodes of 0.5.0 can still read them.
 With two pauses of 0.6 s, 14 windows of 20 s are marked where 31 were. Alarms and queries over queries keep the old rule, since their marks travel by other ways. So do plans with any `TIMESTAMP` in them, since a plan does not say which input is `accepted_at`.
 
+## On real nodes
+
+Five nodes shared eight busy cores. 25 producers of the Java client sent ten requests a second each, to a stream with a 2 s delay. Each fault lasted 25 s, and the node served 2 to 7 of them. Delays leave out the watermark's own.
+
+| Fault | Runs | Worst delay on measured time | Marks there, and late rows | Windows of 15 s on `accepted_at` that were marked |
+|---|---|---|---|---|
+| A follower is frozen | 2 | 190 to 217 ms | None | 0 of 25 |
+| The leader is frozen | 2 | 23 to 33 ms | None | 0 of 25 |
+| A follower is killed | 1 | 90 ms | None | 18 of 25, before landings were logged |
+| The leader is killed | 2 | 29 to 147 ms | None | 18 of 25 before, and 5 of 26 after |
+
+None of these began a hold. A frozen node's return began one of 0.1 to 0.7 s, and marked 5 to 9 windows on `accepted_at`, since it refuses or is slow with the stale copies in its sockets.
+
+Two faults came with the notice for a late landing, both from dating it by the node's newest tick. A restarted node was replaying old ticks, so its notice began 1.2 s before any request. A node that had just woken had not heard that its stall was marked, and told of it again.
+The node now believes that the log has fallen behind its own clock only after a fresh tick, and the voters leave out what the present stall covers.
+
 ## What was not done
 
 | Option | Why not |
@@ -55,9 +71,13 @@ With two pauses of 0.6 s, 14 windows of 20 s are marked where 31 were. Alarms an
 | Judge by stamps alone, so that a producer that sends once a second never causes a hold | A gateway's next request may have older rows than the median of its last |
 | End a hold between whole seconds | Its end must be the end of an epoch in every lane. A hold that spans no whole second delays no window of whole seconds, and one that spans one costs 1 s |
 | Keep windows open for each stream apart | A shard's epoch has all its streams. So a serving node's pause still delays other streams' windows once, by up to 0.35 s, and marks none |
+| One change for all served streams | A stall of the whole cluster still logs about five changes a second for each stream that is served or read. With 10,000 of them on starved cores, that can keep a stall going |
 | Spare windows on `accepted_at` when producers fail over | Their rows did arrive late. The mark lasts about 3 s, where it lasted as long as the node was away |
 
 ## What went
 
-`UnheldSilences`, the wait for a port that opens again, the five minutes of marks on every stream, the separate wait before any stream has had a record, and the vouching of idle nodes. At level 8, until the upgrade is finalized, the leader
+The code did not shrink. `SilenceWatch` and `UnheldSilences` were 367 lines. The package has about 1,100 with `Doubts`, since evidence, landings and the status are new, and the voters' rules must stay to replay old logs. `SteadyProducers` stays too,
+as the only record of who is on time.
+
+Gone are `UnheldSilences`, the wait for a port that opens again, the five minutes of marks on every stream, the separate wait before any stream has had a record, and the vouching of idle nodes. At level 8, until the upgrade is finalized, the leader
 sends the same signs for all streams, and waits for a node that serves nobody until it refuses connections.
