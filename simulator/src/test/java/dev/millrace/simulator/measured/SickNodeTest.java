@@ -23,6 +23,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -83,7 +84,20 @@ final class SickNodeTest {
     }
 
     @Test
-    void norDoesOneThatItsProducerHasLeft() {
+    void aSlowStepThereKeepsWindowsOpenOnlyWhileItLasts() {
+        begin(false);
+        CompletableFuture<Void> step = new CompletableFuture<>();
+        sick.node().watch(null, step);
+        desk.world.runFor(300);
+        step.complete(null);
+        desk.world.runFor(200);
+
+        ClusterView view = desk.view(index(well));
+        assertThat(view.sealedThrough()).isEqualTo(view.time());
+    }
+
+    @Test
+    void aNodeThatItsProducerHasLeftCostsNothing() {
         begin(false);
         readThrough(number -> number < 10 ? sick : well, number -> new ProducerNumber("meter", number));
         suffer(Fault.FROZEN, 3_000);

@@ -107,6 +107,9 @@ public final class HoldUps {
 
     private boolean isLookingUp;
 
+    /** The leader then waits for the next vouch, even from a node that serves nobody. */
+    private boolean hasVouchedForRequests;
+
     private long checkedAtMs;
 
     /** When the loop's timers last ran on time. Whatever came since may have waited unseen from then. */
@@ -352,8 +355,11 @@ public final class HoldUps {
         boolean hasUnknownRows = producers.hasUnknownStreams()
                 || overdueAt(nowMs).anyMatch(request -> request.scope.equals(Scope.ANY))
                 || signsUnderWay.stream().anyMatch(sign -> sign.scope.equals(Scope.ANY));
-        if (overdueMs > 0 || hasUnknownRows || mayHoldRows()) {
-            ticks.vouch(new Vouch(self.id(), overdueMs, hasUnknownRows ? SOME : NONE, producers.newcomers(self)));
+        List<Sender> newcomers = producers.newcomers(self);
+        boolean hadRequests = hasVouchedForRequests;
+        hasVouchedForRequests = overdueMs > 0 || !newcomers.isEmpty();
+        if (hasVouchedForRequests || hadRequests || hasUnknownRows || mayHoldRows()) {
+            ticks.vouch(new Vouch(self.id(), overdueMs, hasUnknownRows ? SOME : NONE, newcomers));
         }
     }
 
