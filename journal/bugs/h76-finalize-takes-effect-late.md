@@ -8,7 +8,8 @@
 
 **Fix.** The search comes first, and answers that are over 4 s old are not used. The leader also asks every member itself before it proposes a higher level. A deadline in the submission was not possible, since 0.4.0 must read it.
 
-**What is left.** A leader that runs 0.4.0 makes no such check, so a submission that a link holds until then is taken. That is by reading, and the simulator cannot run 0.4.0.
+**What was left in 0.5.0.** A leader that ran 0.4.0 made no such check, so a submission that a link held until then was taken. That ended with 0.6.0, which runs only beside 0.5.0.
+That release's `Sequencer.enqueue` passes every finalize through `Upgrades.ifAllSpeak`, which asks the leader itself too. So a leader of 0.5.0 drops a request for level 9. This is by reading, since the simulator cannot run 0.5.0.
 
 **Test.** `LateFinalizeTest`.
 

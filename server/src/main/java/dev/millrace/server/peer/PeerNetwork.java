@@ -1,5 +1,6 @@
 package dev.millrace.server.peer;
 
+import dev.millrace.cluster.runtime.Build;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.runtime.Network;
@@ -39,6 +40,7 @@ public final class PeerNetwork implements Network {
     /** By the last attempt of the links on the loop. */
     private final Set<Address> refusing = new HashSet<>();
 
+    private final Set<String> olderPeers = new HashSet<>();
     private final Inbound.Host host;
     private final Channel listener;
     private final Set<Inbound> inbound = ConcurrentHashMap.newKeySet();
@@ -94,6 +96,11 @@ public final class PeerNetwork implements Network {
     }
 
     @Override
+    public boolean knowsOlderBuild() {
+        return !olderPeers.isEmpty();
+    }
+
+    @Override
     public void send(String to, Bytes frame, Traffic traffic) {
         check(frame);
         switch (traffic) {
@@ -118,6 +125,11 @@ public final class PeerNetwork implements Network {
     }
 
     private void receive(String from, int level, Bytes frame) {
+        if (level < Build.THIS.level()) {
+            olderPeers.add(from);
+        } else if (!olderPeers.isEmpty()) {
+            olderPeers.remove(from);
+        }
         if (level < lowestLevel) {
             onOutdated.accept(from);
         } else {

@@ -201,6 +201,26 @@ class PeerNetworkTest {
     }
 
     @Test
+    void anOlderBuildIsKnownUntilItsNodeIsHeardWithThisOne() throws Exception {
+        Peer receiver = new Peer(FreePorts.address());
+        assertThat(knowsOlderBuildAfter("a", Build.THIS.level(), receiver)).isFalse();
+        assertThat(knowsOlderBuildAfter("b", Build.THIS.level() - 1, receiver)).isTrue();
+        assertThat(knowsOlderBuildAfter("a", Build.THIS.level(), receiver)).isTrue();
+        assertThat(knowsOlderBuildAfter("b", Build.THIS.level(), receiver)).isFalse();
+    }
+
+    private static boolean knowsOlderBuildAfter(String host, int level, Peer receiver) throws Exception {
+        ByteBuf sent = Wire.greeting(new Address(host, 7400)).setShort(Integer.BYTES, level);
+        Wire.writeHeader(frame(1, 10), sent);
+        sent.writeBytes(frame(1, 10).array());
+        try (Socket link = new Socket(InetAddress.getLoopbackAddress(), receiver.address.port() + 1)) {
+            sent.readBytes(link.getOutputStream(), sent.readableBytes());
+            assertThat(receiver.arrivals.take().from()).isEqualTo(host + ":7400");
+        }
+        return CompletableFuture.supplyAsync(receiver.network::knowsOlderBuild, receiver.loop).join();
+    }
+
+    @Test
     void closesAnIdleLink() throws Exception {
         Peer sender = new Peer(FreePorts.address());
         Address address = FreePorts.address();

@@ -14,9 +14,9 @@ import java.util.function.Consumer;
 final class LevelRule {
     private LevelRule() {}
 
-    /** For each proposal. */
-    static void review(ClusterView view, Consumer<Decision> decide) {
-        int level = view.time() == 0 ? Build.THIS.level() : Build.THIS.lowestLevel();
+    /** For each proposal. A new cluster that has a node of the older release begins at the level that both speak. */
+    static void review(ClusterView view, boolean knowsOlderBuild, Consumer<Decision> decide) {
+        int level = view.time() == 0 && !knowsOlderBuild ? Build.THIS.level() : Build.THIS.lowestLevel();
         forEachDue(level, view, edition -> decide.accept(new Decision.BeginEdition(edition)));
     }
 

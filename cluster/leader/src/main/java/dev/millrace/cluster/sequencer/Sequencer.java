@@ -327,7 +327,7 @@ public final class Sequencer implements Root {
         List<Decision> decisions = new ArrayList<>(admissions.values());
         decisions.add(
                 new Decision.Confirm(state.view().tickIndex(), state.view().checksum()));
-        LevelRule.review(state.view(), decisions::add);
+        LevelRule.review(state.view(), environment.network().knowsOlderBuild(), decisions::add);
         if (outOfStep != null) {
             decisions.add(outOfStep);
         }

@@ -31,4 +31,9 @@ public interface Network {
 
     /** From now on, frames from a build that lacks this level are dropped, and only their sender is named. */
     default void requireLevel(int level, Consumer<String> onDropped) {}
+
+    /** Whether the last frame of any peer came from a build of a lower level than this one. */
+    default boolean knowsOlderBuild() {
+        return false;
+    }
 }
