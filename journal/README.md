@@ -16,6 +16,7 @@ Each file records one design decision: the problem, what was tried and measured,
 - [bounded-window-steps](bounded-window-steps.md): Bounding a shard's steps
 - [broad-load](broad-load.md): No forks for a load that many share
 - [catching-up](catching-up.md): Subscribers that catch up
+- [changed-tests-0.6.0-launcher](changed-tests-0.6.0-launcher.md): An independent reading of the new launcher, and of the tests that changed with it
 - [changed-tests-0.5.0](changed-tests-0.5.0.md): An independent verdict on each test that 0.5.0 changed
 - [cheap-requests](cheap-requests.md): What a request costs
 - [checking-counted-or-told](checking-counted-or-told.md): Checking that each row counts or is told

@@ -54,6 +54,27 @@ class LauncherHeapTest {
         assertThat(mibOf("MaxHeapSize", output)).isEqualTo(512);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "JAVA_TOOL_OPTIONS, -XX:+UseG1GC",
+        "JDK_JAVA_OPTIONS, -XX:+UseParallelGC",
+        "JAVA_TOOL_OPTIONS, -XX:+PrintCommandLineFlags"
+    })
+    void optionsInTheEnvironmentLeaveTheNodeItsProfile(String variable, String option, @TempDir Path dir)
+            throws IOException {
+        String output = launch("-XX:MaxRAM=1g -XX:+PrintFlagsFinal", 2, dir, Map.of(variable, option));
+
+        assertThat(mibOf("MaxHeapSize", output)).isEqualTo(512);
+        assertThat(mibOf("MetaspaceSize", output)).isEqualTo(128);
+    }
+
+    @Test
+    void aNodeWhoseProfileCannotBeChosenDoesNotStart(@TempDir Path dir) throws IOException {
+        String output = launch("-Xms2g -Xmx1g", 2, dir);
+
+        assertThat(output).startsWith("millrace: Java failed while choosing its options").contains("heap size");
+    }
+
     private static long mibOf(String flag, String output) {
         Matcher size = Pattern.compile(" " + flag + " += (\\d+)").matcher(output);
         assertThat(size.find()).as(output).isTrue();

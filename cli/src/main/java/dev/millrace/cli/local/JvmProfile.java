@@ -32,7 +32,7 @@ record JvmProfile(List<String> flags, Map<String, String> environment, long leas
     private static final Pattern COLLECTOR = Pattern.compile("-XX:\\+Use\\w+GC");
     private static final Pattern SIZES_THE_HEAP = Pattern.compile("^-Xm|^-XX:.*(RAM|HeapSize|NewSize)");
 
-    /** For the launcher. Given {@code node} or {@code driver} and then the user's flags, it prints ours, one on each line. */
+    /** For the launcher. Given {@code node} or {@code driver} and then the user's flags, it prints ours, one on each line, after a prefix. */
     public static void main(String[] arguments) throws IOException {
         List<String> userFlags = new ArrayList<>(List.of(arguments).subList(1, arguments.length));
         Stream.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS")
@@ -44,7 +44,7 @@ record JvmProfile(List<String> flags, Map<String, String> environment, long leas
         List<String> flags = arguments[0].equals("node")
                 ? alone(Machine.cores(null), heapBytes, Machine.freeBytes(), userFlags)
                 : driver();
-        System.out.println(String.join("\n", yieldCollector(flags, userFlags)));
+        yieldCollector(flags, userFlags).forEach(flag -> System.out.println("millrace-flag " + flag));
     }
 
     /** For a node that has its host to itself, and a heap that may grow to this size. */
