@@ -307,7 +307,8 @@ class LostEndTest {
         }
 
         assertThatThrownBy(this::status)
-                .hasMessageContaining("[n1:7000, n2:7000] have lost their logs or been restored");
+                .hasMessageContaining("[n1:7000, n2:7000] have lost their logs or been restored")
+                .hasMessageContainingAll("chown", "fsGroupChangePolicy: OnRootMismatch");
 
         acceptLossThrough(0);
         scene.subscribe(0);

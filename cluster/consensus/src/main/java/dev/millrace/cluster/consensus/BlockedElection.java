@@ -17,6 +17,8 @@ import org.slf4j.LoggerFactory;
  * another start, so a consent never excuses a second loss.
  */
 final class BlockedElection {
+    private static final String OTHER_CAUSES = ". A folder also looks restored after chown or chmod, which Kubernetes runs for an fsGroup"
+            + " unless the pod has fsGroupChangePolicy: OnRootMismatch";
     private static final Logger LOG = LoggerFactory.getLogger(BlockedElection.class);
     private static final long REPEAT_GAP_MS = 500;
     private static final long NEWS_LIFETIME_MS = 3 * REPEAT_GAP_MS;
@@ -89,7 +91,8 @@ final class BlockedElection {
                                 ? "the log was once committed further than any voter now has it"
                                 : "the voters " + forgetful + " have lost their logs or been restored from copies")
                         + ", so the newest acknowledged records may be gone."
-                        + " Start any voter that is down, or restore their folders, or run 'millrace accept-loss'";
+                        + " Start any voter that is down, or restore their folders, or run 'millrace accept-loss'"
+                        + (forgetful.isEmpty() ? "" : OTHER_CAUSES);
     }
 
     private void onNews(String candidate, LogsLost news) {
