@@ -23,5 +23,7 @@ If there is one, a new cluster begins at the older level, and the operator final
 |---|---|---|
 | Two of 0.6.0, one of 0.5.0 | Level 9, and the older node ends with 70 | Level 8. After its restart with 0.6.0, `finalize` gives level 9 |
 | One of 0.6.0, two of 0.5.0 | Not tried | The same |
+| The older node first or second in `--join`, with `--await-init` | Not tried | The same |
+| Three of 0.6.0 | Not tried | Level 9 |
 
 **Cost.** Two comparisons for each frame.

@@ -72,7 +72,9 @@ class LauncherHeapTest {
     void aNodeWhoseProfileCannotBeChosenDoesNotStart(@TempDir Path dir) throws IOException {
         String output = launch("-Xms2g -Xmx1g", 2, dir);
 
-        assertThat(output).startsWith("millrace: Java failed while choosing its options").contains("heap size");
+        assertThat(output)
+                .startsWith("millrace: Java failed while choosing its options")
+                .contains("heap size");
     }
 
     private static long mibOf(String flag, String output) {

@@ -217,7 +217,8 @@ class PeerNetworkTest {
             sent.readBytes(link.getOutputStream(), sent.readableBytes());
             assertThat(receiver.arrivals.take().from()).isEqualTo(host + ":7400");
         }
-        return CompletableFuture.supplyAsync(receiver.network::knowsOlderBuild, receiver.loop).join();
+        return CompletableFuture.supplyAsync(receiver.network::knowsOlderBuild, receiver.loop)
+                .join();
     }
 
     @Test

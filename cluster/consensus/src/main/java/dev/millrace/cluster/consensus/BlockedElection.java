@@ -17,8 +17,9 @@ import org.slf4j.LoggerFactory;
  * another start, so a consent never excuses a second loss.
  */
 final class BlockedElection {
-    private static final String OTHER_CAUSES = ". A folder also looks restored after chown or chmod, which Kubernetes runs for an fsGroup"
-            + " unless the pod has fsGroupChangePolicy: OnRootMismatch";
+    private static final String OTHER_CAUSES =
+            ". A folder also looks restored after chown or chmod, which Kubernetes runs for an fsGroup"
+                    + " unless the pod has fsGroupChangePolicy: OnRootMismatch";
     private static final Logger LOG = LoggerFactory.getLogger(BlockedElection.class);
     private static final long REPEAT_GAP_MS = 500;
     private static final long NEWS_LIFETIME_MS = 3 * REPEAT_GAP_MS;
