@@ -6,7 +6,7 @@ This is an independent reading by a model, which wrote none of the changes that 
 
 | Test | Change | Verdict |
 |---|---|---|
-| `LateFinalizeTest` | It opens 0.5.0's folders, and expects levels 8 and 9 in place of 7 and 8 | As strict. This build leaves level 7 at once, so the old form could not hold. The seed, the faults and the times are the same |
+| `LateFinalizeTest` | It opens 0.5.0's folders, and expects levels 8 and 9 in place of 7 and 8 | As strict. This build leaves level 7 at once, so the old form could not hold. The seed, the faults and the times are the same. Its first case failed when run for this reading: the newer search for outdated queries takes three turns in the background, which the test starves. Any later change to it is not judged here |
 | `LauncherHeapTest` | The jar is real, the folder's name has a space, and cores come from `-XX:ActiveProcessorCount` in place of `nproc`. One case is new | The cases and sizes are the same, and the real jar and the space are stricter. It is a little **looser** in that a flag's first value is taken, where there had to be exactly one. Neither form tests a real affinity mask, which was tried by hand |
 | `ArgumentTextTest` | A file named `.build` keeps the launcher from making an archive | As strict. The fake Java could never make one, and the locales and the assertion are the same |
 | `SubscriberTest` | It also expects one `rejected_notice` | As strict. It sends one notice of each cause, there is a new cause, and the comparison is still exact |
@@ -15,7 +15,7 @@ This is an independent reading by a model, which wrote none of the changes that 
 ## The launcher
 
 Both launchers were run from a read-only folder whose name has a space and an accent, and the heap sizes, the metaspace size and the collector that Java reported were compared.
-They agreed by default, on one core, with `-XX:+UseZGC`, with `-Xmx` in `JAVA_TOOL_OPTIONS`, in the C locale and on Temurin 25. These differed, and are fixed:
+They agreed by default, on one core, with `-XX:+UseZGC`, with `-Xmx` in `JAVA_TOOL_OPTIONS`, in the C locale and on Temurin 25. `cluster start --cpus` works on Java 17 and 25. These differed, and are fixed:
 
 | Setting | What happened | Fix |
 |---|---|---|
