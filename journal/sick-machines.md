@@ -45,6 +45,9 @@ A window that holds a whole delay has the same rows as without it, but only if t
 lost, and when a source reports a loss, all of which make the same `RowsDelayed`. So the leader says so afterwards (`DelaysLanded`), from the same evidence: every awaited producer has an id and no hole in its numbers. A hole leaves the last 64 numbers in under a second
 at 100 requests a second, so the table also notes when it forgot one.
 
+My first version stopped there, and was wrong. A model that tested it had a gateway which sends one request at a time and catches up slowly. Its numbers had no hole, since its backlog had no numbers yet, and an unmarked window had 53 rows of 60.
+I had counted on the notice for that case, but promise 9 asks for the mark. So each producer's stamps must be fresh too, and a stream with no watermark is never spared. It is the proof of [W21](bugs/w21-marks-end-before-backlogs.md) again: with no stamps, nothing shows a backlog.
+
 The word carries its tick's time, and spares only windows that end later, so a replica that has read ahead gives the same marks as one that has not. The view keeps it, as it does holds, so checkpoints are unchanged and nodes of 0.5.0 can still read them.
 With two pauses of 0.6 s, 14 windows of 20 s are marked where 31 were. Alarms and queries over queries keep the old rule, since their marks travel by other ways. So do plans with any `TIMESTAMP` in them, since a plan does not say which input is `accepted_at`.
 

@@ -57,7 +57,10 @@ final class NotOurDelay implements Promise {
         if (!wait.request.stream.equals(life.spec().stream()) || wait.to < from || from >= unmarked.end()) {
             return;
         }
-        if (life.spec().ignoresArrival() && from == wait.from && wait.to < unmarked.end()) {
+        if (from == wait.from
+                && wait.to < unmarked.end()
+                && history.isDelayedIn(life.spec().stream(), wait.from, wait.to)
+                && history.hasLandedIn(life.spec(), Math.max(unmarked.start(), life.startsAt()), unmarked.end())) {
             // The rows are in the window that they would have been in anyway.
             return;
         }

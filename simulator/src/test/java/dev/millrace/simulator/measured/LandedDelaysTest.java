@@ -21,17 +21,20 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A meter's node pauses twice, inside long windows on {@code accepted_at}. */
 final class LandedDelaysTest {
     private static final String WINDOWS = " FROM HOP(s, accepted_at, INTERVAL '1 s', INTERVAL '20 s') ";
-    private static final Bytes ROW = Bytes.of("{\"kw\":1}".getBytes(StandardCharsets.UTF_8));
 
-    private final Desk desk = new Desk("CREATE STREAM s (kw BIGINT); CREATE TABLE t (kw BIGINT PRIMARY KEY);"
-            + "INSERT INTO t VALUES (1);"
-            + ("CREATE QUERY total AS SELECT SUM(kw) AS kw" + WINDOWS + "GROUP BY window_end;")
-            + ("CREATE QUERY ordered AS SELECT LAST_VALUE(kw) AS kw" + WINDOWS + "GROUP BY window_end;")
-            + ("CREATE QUERY timed AS SELECT MAX(accepted_at) AS newest" + WINDOWS + "GROUP BY window_end;")
-            + ("CREATE QUERY joined AS SELECT COUNT(*) AS n" + WINDOWS + "JOIN t USING (kw) GROUP BY window_end"));
+    private final Desk desk =
+            new Desk("CREATE STREAM s (ts TIMESTAMP, kw BIGINT, WATERMARK FOR ts AS accepted_at - INTERVAL '1' MINUTE);"
+                    + "CREATE TABLE t (kw BIGINT PRIMARY KEY);"
+                    + "INSERT INTO t VALUES (1);"
+                    + ("CREATE QUERY total AS SELECT SUM(kw) AS kw" + WINDOWS + "GROUP BY window_end;")
+                    + ("CREATE QUERY ordered AS SELECT LAST_VALUE(kw) AS kw" + WINDOWS + "GROUP BY window_end;")
+                    + ("CREATE QUERY timed AS SELECT MAX(accepted_at) AS newest" + WINDOWS + "GROUP BY window_end;")
+                    + ("CREATE QUERY joined AS SELECT COUNT(*) AS n" + WINDOWS
+                            + "JOIN t USING (kw) GROUP BY window_end"));
 
     private Host entry;
     private long begunAt;
+    private long behindMs;
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -78,6 +81,14 @@ final class LandedDelaysTest {
         assertEveryOverlapIsMarked("total");
     }
 
+    @Test
+    void orIfItsStampsShowThatItIsStillBehind() {
+        begin(100, number -> new ProducerNumber("meter", number), false);
+        desk.world.after(600, () -> behindMs = 600);
+        pause();
+        assertEveryOverlapIsMarked("total");
+    }
+
     private void assertEveryOverlapIsMarked(String name) {
         assertThat(Desk.only(ResultLine.Window.class, desk.follow(new Cursor(name, 0L))))
                 .as(name)
@@ -120,11 +131,13 @@ final class LandedDelaysTest {
         begunAt = desk.now();
         desk.world.every(periodMs, () -> {
             ProducerNumber number = numbers.apply(sent[0]++);
+            Bytes row =
+                    Bytes.of(("{\"kw\":1,\"ts\":" + (desk.now() - behindMs) + "}").getBytes(StandardCharsets.UTF_8));
             if (number != null || !dropsUnnumbered) {
                 desk.fleet.call(
                         "ingest",
                         entry,
-                        node -> node.ingest("s", RecordFormat.NDJSON, ROW, number),
+                        node -> node.ingest("s", RecordFormat.NDJSON, row, number),
                         ack -> {},
                         error -> {});
             }

@@ -124,8 +124,17 @@ final class Wait {
                 && last.from() >= begunAt - HoldRule.GRACE_MS
                 && unknownSignAt < from
                 && view.sourceLosses().lastOf(stream.id()).to() <= last.from()
-                && awaited.keySet().stream().allMatch(sender -> producers.hasLandedAll(sender, from, signAt));
+                && awaited.keySet().stream()
+                        .allMatch(sender -> producers.hasLandedAll(sender, from, signAt) && hasCaughtUp(sender));
         return hasLanded ? Optional.of(landingOf(delays)) : Optional.empty();
+    }
+
+    /** Numbers show nothing of rows that a producer has yet to send. Only fresh stamps do, so a stream with no watermark never qualifies. */
+    private boolean hasCaughtUp(Sender sender) {
+        return producers
+                .lastOnTime(sender)
+                .filter(last -> last.at() >= signAt && last.at() - last.stamp() <= Patience.STALL_MS)
+                .isPresent();
     }
 
     /** The log keeps only the newest word for each stream, so that repeats the earlier delays which landed. */
