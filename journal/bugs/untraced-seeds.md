@@ -36,3 +36,5 @@ At fc9bb36c, 149 of the 150 seeds from 1700000 on pass, and none fails `Stacked`
 | 4100077 | `Prompt` | It passes, so it was traced at e7e176a7. A lone node with a heap of 1.6 MB had made about 80 forks, and two windows came 425 and 450 ms late. The worse one's fork had all its records, and waited for room for windows, as a fork is meant to on a full node. The check does not excuse that |
 | 3610043 | `Converges` | It passes, and was not traced at c2e4d064 |
 | 3610055 | `Converges` | It fails as above, with forks up to 58 s behind. It was traced no further, and takes minutes to run, so it has no test of its own |
+
+At c709f5b6, seed 1523 without the allowance `NO_KEPT_VALUES` failed `Accounted`: a node had 78,680 bytes for ingest, whose share is 22,764. It took another course a few commits later, and was not traced.

@@ -421,6 +421,15 @@ class RulesAsCodeTest {
     }
 
     @Test
+    void anEditThatKeepsAnUnchangedAlarmFromClearingIsRefused() {
+        String rules = "CREATE QUERY low AS SELECT id FROM s WHERE id > %d; CREATE QUERY middle AS SELECT * FROM low;"
+                + "CREATE QUERY high AS SELECT * FROM middle WHERE id > %d; CREATE ALARM a ON high RAISE WHEN id > 5";
+        apply("", rules.formatted(0, 1));
+        assertThat(refusal("APPLY;" + rules.formatted(0, 8))).contains("could never clear");
+        apply("", rules.formatted(1, 2));
+    }
+
+    @Test
     void aDryRunGivesTheNoticesOfARealOne() {
         scene.sql(0, "CREATE SINK hook FROM q WITH (connector = 'http', url = 'http://hooks/', format = 'json')");
         assertThat(scene.await(scene.node(0).sql("APPLY PRUNE DRY RUN;", null)))

@@ -18,6 +18,7 @@ import dev.millrace.sql.Statement;
 import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.sql.syntax.Rule;
 import dev.millrace.sql.syntax.RuleSet;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -125,6 +126,7 @@ final class QueryDifference {
             stuck.forEach(key -> restartReadersOf(key, "must start afresh"));
         }
         checkForgetsNothing();
+        checkUnchangedReaders();
         addDrops(edits);
         for (Rule rule : inOrder()) {
             // After a DROP too, since OR REPLACE gives the stored results a longer retention.
@@ -313,12 +315,7 @@ final class QueryDifference {
     }
 
     private void send(Rule rule) {
-        pending
-                .computeIfAbsent(
-                        rule.name().key(),
-                        unused -> rule.reads(
-                                key -> (rules.containsKey(key) || pruned.contains(key)) && !streams.has(key)))
-                .stream()
+        pending.computeIfAbsent(rule.name().key(), unused -> inputsOf(rule)).stream()
                 .filter(pruned::contains)
                 .findFirst()
                 .ifPresent(input -> {
@@ -327,6 +324,34 @@ final class QueryDifference {
                             rule.name().written() + " reads " + input
                                     + ", which is not among the rules and would be dropped");
                 });
+    }
+
+    private List<String> inputsOf(Rule rule) {
+        return rule.reads(key -> (rules.containsKey(key) || pruned.contains(key)) && !streams.has(key));
+    }
+
+    /** A replacement can make an unchanged rule above it wrong, as when a new filter hides every row that would clear an alarm. */
+    private void checkUnchangedReaders() {
+        Map<String, List<String>> affected = new LinkedHashMap<>(pending);
+        ArrayDeque<String> unvisited = new ArrayDeque<>(pending.keySet());
+        while (!unvisited.isEmpty()) {
+            for (QueryInfo reader : readers.of(unvisited.remove())) {
+                Rule rule = rules.get(reader.name().key());
+                // A trial of a backfill would meet the limits of a real one.
+                if (rule != null
+                        && !rule.asksForBackfill()
+                        && affected.putIfAbsent(rule.name().key(), inputsOf(rule)) == null) {
+                    unvisited.add(rule.name().key());
+                }
+            }
+        }
+        if (affected.size() > pending.size()) {
+            tryOut(List.copyOf(inOrder(affected)), statement -> {
+                if (statement instanceof Statement.RepeatQuery faulty) {
+                    throw new MillraceException(ErrorCode.BAD_SQL, faulty.fault());
+                }
+            });
+        }
     }
 
     private void restartReadersOf(String input, String fate) {
@@ -417,15 +442,20 @@ final class QueryDifference {
                         rules.get(query.name().key())));
     }
 
-    /** The pending rules, each after those that it reads. */
     private Collection<Rule> inOrder() {
+        return inOrder(pending);
+    }
+
+    /** These rules, each after those that it reads. */
+    private Collection<Rule> inOrder(Map<String, List<String>> inputsByRule) {
         Map<String, Rule> ordered = new LinkedHashMap<>();
-        pending.keySet().forEach(key -> place(key, new ArrayList<>(), ordered));
+        inputsByRule.keySet().forEach(key -> place(key, inputsByRule, new ArrayList<>(), ordered));
         return ordered.values();
     }
 
-    private void place(String key, List<String> above, Map<String, Rule> ordered) {
-        List<String> inputs = pending.get(key);
+    private void place(
+            String key, Map<String, List<String>> inputsByRule, List<String> above, Map<String, Rule> ordered) {
+        List<String> inputs = inputsByRule.get(key);
         if (inputs == null || ordered.containsKey(key)) {
             return;
         }
@@ -439,7 +469,7 @@ final class QueryDifference {
             throw rule.refusal(ErrorCode.LIMIT_EXCEEDED, "past the limit of " + Limits.LAYERS + " layers of queries");
         }
         above.add(key);
-        inputs.forEach(input -> place(input, above, ordered));
+        inputs.forEach(input -> place(input, inputsByRule, above, ordered));
         above.remove(key);
         ordered.put(key, rule);
     }

@@ -133,7 +133,7 @@ final class MeasuredSubscriptionTest {
     }
 
     @Test
-    void anAlarmSkipsPartialWindowsAndIsResumedFromWhatIsRaised() {
+    void anAlarmRaisesOnAPartialWindowThatMakesItSureAndIsResumedFromWhatIsRaised() {
         Desk desk = new Desk(ON_DATA);
         desk.send(HISTORY);
         desk.sql("CREATE ALARM a ON TUMBLE(s, ts, INTERVAL '1 s') RAISE WHEN COUNT(*) > 1");
@@ -153,7 +153,7 @@ final class MeasuredSubscriptionTest {
                 .containsExactly(HISTORY + 3_000);
         assertThat(Desk.only(ResultLine.Window.class, desk.follow(new Cursor("a", 0L))))
                 .map(ResultLine.Window::end)
-                .containsExactly(HISTORY + 2_000, HISTORY + 3_000);
+                .containsExactly(HISTORY + 1_000, HISTORY + 3_000);
     }
 
     @Test

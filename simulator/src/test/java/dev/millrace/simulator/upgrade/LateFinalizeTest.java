@@ -41,6 +41,7 @@ final class LateFinalizeTest {
         asked.pause();
         world.runFor(1000);
         third.pause();
+        asked.setBackgroundWaitMicros(0);
         asked.resume();
         world.runFor(20_000);
         third.resume();
@@ -65,7 +66,6 @@ final class LateFinalizeTest {
     }
 
     private void assertStaysAtLevelEightUntilAskedAgain() {
-        asked.setBackgroundWaitMicros(0);
         world.runFor(20_000);
         assertThat(site.await(site.as(Site.ADMIN).upgradeStatus()).level()).isEqualTo(8);
         site.await(site.as(Site.ADMIN).finalizeUpgrade());

@@ -57,6 +57,11 @@ public record Rule(Kind kind, String head, Name name, String body, Splice.Origin
         return new MillraceException(code, "line " + origin.line() + ": " + cause);
     }
 
+    public boolean asksForBackfill() {
+        List<? extends Token> tokens = tokensOf(head + " " + body);
+        return withoutBackfill(tokens).size() < tokens.size();
+    }
+
     /** How a query's stored text compares, apart from layout, comments and its backfill. */
     public Likeness likenessTo(String stored, List<String> columnNames) {
         String own = head + " " + body;
