@@ -134,6 +134,9 @@ final class SickNodeTest {
     @Test
     void norDoesItsReturnCostAMarkOrANoticeThatReachesBack() {
         begin(false);
+        desk.sql("CREATE STREAM pinned (kw INT)");
+        desk.await(sick.node()
+                .ingest("pinned", RecordFormat.NDJSON, Bytes.of("{}".getBytes(StandardCharsets.UTF_8)), null));
         readWithFailover("meter", PERIOD_MS);
         readThrough(number -> sick.machine().isPaused() ? well : sick, number -> new ProducerNumber("loyal", number));
         suffer(Fault.FROZEN, 24_000);

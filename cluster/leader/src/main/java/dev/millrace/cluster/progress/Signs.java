@@ -60,8 +60,12 @@ final class Signs {
     }
 
     void add(Member member, Severity severity) {
+        add(member, view.streamsServedBy(member), severity);
+    }
+
+    void add(Member member, Collection<StreamInfo> streams, Severity severity) {
         if (view.waitsOnlyForServingNodes()) {
-            view.streamsServedBy(member).forEach(stream -> add(member, stream, severity));
+            streams.forEach(stream -> add(member, stream, severity));
         } else {
             addForAll(Patience.UNUSED_STREAMS_MS + 1);
             areAllPastBound |= severity == Severity.PAST_BOUND;

@@ -14,12 +14,15 @@ import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Patience;
 import dev.millrace.cluster.view.Stranded;
+import dev.millrace.cluster.view.StreamInfo;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** Watches for the delays that a node cannot report as signs: it has fallen silent, or only its reports get through. */
 final class Silences {
@@ -124,9 +127,11 @@ final class Silences {
                 if (isNews(member.address(), overdueMs, time)) {
                     signs.addOverdue(member, overdueMs);
                 }
-            } else if (isAwaited && (before == null ? state == State.AWAY : state == State.HEARD && keptRows(member))) {
-                // The wait has just run out, or the rows that waited all this time are about to land.
+            } else if (isAwaited && before == null && state == State.AWAY) {
                 signs.add(member, Severity.PAST_BOUND);
+            } else if (isAwaited && before != null && state == State.HEARD) {
+                // The rows that waited all this time are about to land.
+                signs.add(member, strandedStreamsOf(member), Severity.PAST_BOUND);
             }
             if (state == State.AWAY) {
                 absences.add(before != null ? before : new Absence(member.id(), member.incarnation(), isGone(member)));
@@ -179,9 +184,16 @@ final class Silences {
                 && !doubts.isClear(member);
     }
 
-    private boolean keptRows(Member returned) {
-        return !view.waitsOnlyForServingNodes()
-                || view.stranded().stream().anyMatch(rows -> rows.memberId() == returned.id());
+    /** It may also serve others by now, whose producers had left and whose stale copies it has just read. */
+    private List<StreamInfo> strandedStreamsOf(Member returned) {
+        Set<Integer> streamIds = view.stranded().stream()
+                .filter(rows -> rows.memberId() == returned.id())
+                .flatMap(rows -> rows.senders().stream())
+                .map(Stranded.Sender::streamId)
+                .collect(Collectors.toSet());
+        return view.streamsServedBy(returned).stream()
+                .filter(stream -> streamIds.contains(stream.id()))
+                .toList();
     }
 
     private boolean mayHaveRequests(Member silent) {
