@@ -56,12 +56,17 @@ final class Script {
     }
 
     QueryInfo create(String name, ShardId shard, long retentionMs) {
+        return create(name, shard, retentionMs, new byte[1], 1);
+    }
+
+    /** Notices need a real plan, over stream 0. */
+    QueryInfo create(String name, ShardId shard, long retentionMs, byte[] plan, long sizeMs) {
         long id = queries.size();
         QueryInfo query = new QueryInfo(
                 Name.unquoted(name),
-                new RegisteredQuery(id, 0, shard.lane(), shard.partition(), nextTime, new byte[1]),
+                new RegisteredQuery(id, 0, shard.lane(), shard.partition(), nextTime, plan),
                 List.of("value"),
-                1,
+                sizeMs,
                 retentionMs,
                 QueryInfo.NOT_DROPPED);
         queries.put(id, query);

@@ -43,6 +43,8 @@ final class ScriptedNode implements Ticks {
 
     /** While set, the node gets no ticks. */
     boolean cutOff;
+    /** It stays so many ticks behind. */
+    int lagTicks;
     /** Shards that this node has stopped computing. */
     final Set<ShardId> stalled = new HashSet<>();
 
@@ -109,7 +111,7 @@ final class ScriptedNode implements Ticks {
         if (cutOff) {
             return;
         }
-        while (view.tickIndex() < script.ticks.size()) {
+        while (view.tickIndex() < script.ticks.size() - lagTicks) {
             Tick tick = script.ticks.get((int) view.tickIndex());
             view.apply(tick);
             tickAtMs = environment.clock().steadyMs();

@@ -51,7 +51,7 @@ public final class Delivery {
         surveys = environment.newIoQueue();
         environment.loop().every(SURVEY_MS, this::survey);
         this.ticks = ticks;
-        Feeds feeds = new Feeds(environment, messenger, ticks.view());
+        Feeds feeds = new Feeds(environment, messenger, ticks);
         publisher = new Publisher(environment, messenger, span -> feeds.onSpan(messenger.address(), span));
         subscriptions = new Subscriptions(environment, messenger, ticks, feeds);
         ticks.addListener(subscriptions);

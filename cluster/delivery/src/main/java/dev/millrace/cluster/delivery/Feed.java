@@ -52,7 +52,7 @@ final class Feed {
     private final QueryIndex<Strand> strands = new QueryIndex<>();
     private final Set<Strand> slices = new LinkedHashSet<>();
 
-    /** From replicas that know of a split or a stop that this node has yet to hear of. */
+    /** From replicas that know of a split, a stop or a notice that this node has yet to hear of. */
     private final List<Early> early = new ArrayList<>(0);
 
     private List<Leg> waiting = new ArrayList<>();

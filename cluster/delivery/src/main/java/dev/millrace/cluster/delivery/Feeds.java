@@ -6,6 +6,7 @@ import dev.millrace.cluster.delivery.FeedMessages.ResultSpans;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.runtime.Pulse;
+import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.engine.Lane;
@@ -21,6 +22,7 @@ final class Feeds {
 
     private final Environment environment;
     private final Messenger messenger;
+    private final Ticks ticks;
     private final ClusterView view;
     private final Map<ShardId, Feed> feeds = new LinkedHashMap<>();
     private final Gathering gathering;
@@ -29,10 +31,11 @@ final class Feeds {
     private long renewedAtMs;
     private long lastVersion;
 
-    Feeds(Environment environment, Messenger messenger, ClusterView view) {
+    Feeds(Environment environment, Messenger messenger, Ticks ticks) {
         this.environment = environment;
         this.messenger = messenger;
-        this.view = view;
+        this.ticks = ticks;
+        view = ticks.view();
         gathering = new Gathering(environment.loop());
         review = new Pulse(environment.loop(), REVIEW_MS, this::review);
         // A span meant for this node's previous start must not match a new version.
@@ -74,6 +77,9 @@ final class Feeds {
         Feed feed = feeds.get(span.shard());
         if (feed != null) {
             feed.onSpan(replica, span);
+            if (feed.hasEarlySpans()) {
+                ticks.hurry();
+            }
         }
     }
 

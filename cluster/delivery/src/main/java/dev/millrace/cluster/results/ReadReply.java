@@ -14,7 +14,8 @@ public sealed interface ReadReply permits ReadReply.Page, ReadReply.Piece, ReadR
      * @param throughs the page has every kept window of the query that ends after its cursor and no later than this
      * @param partEnds where results lie in {@linkplain Chunk parts}, it also has every window that ends by this, whatever its place
      * @param lastDeleted the end of the query's last window that has been deleted, or 0 if none matters here
-     * @param knownAt splits and stops through this time may have taken windows out, so the page means nothing to an older view
+     * @param knownAt splits and stops through this time may have taken windows out, and notices may be due before its windows, so the page
+     *     waits for a view that is as new
      */
     record Page(
             ResultBlock results,

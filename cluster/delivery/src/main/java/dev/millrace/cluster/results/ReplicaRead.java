@@ -84,6 +84,9 @@ public final class ReplicaRead {
     private Loop.@Nullable Timer timer;
     private boolean done;
 
+    /** The first that was ahead of this node's view. A node that is behind could otherwise find every answer so. */
+    private ReadReply.@Nullable Page early;
+
     private ReplicaRead(
             Context context, Record request, long patienceMs, @Nullable Haste haste, Consumer<ReadReply> then) {
         this.context = context;
@@ -120,6 +123,10 @@ public final class ReplicaRead {
     }
 
     private void step() {
+        if (early != null && early.knownAt() <= context.view().time()) {
+            finish(early);
+            return;
+        }
         if (finishIfMissing()) {
             return;
         }
@@ -228,6 +235,9 @@ public final class ReplicaRead {
                         && page.knownAt() <= context.view().time())) {
             finish(reply);
             return;
+        }
+        if (early == null && reply instanceof ReadReply.Page page) {
+            early = page;
         }
         askedAtMs.remove(replica);
         forgetOtherLayouts();

@@ -273,7 +273,7 @@ public final class ResultStore {
 
     /** See {@link ReadReply.Page}. */
     public long knownAt() {
-        return Math.max(knownOnDiskAt, view.shardMap().changedAt());
+        return Math.max(knownOnDiskAt, Math.max(view.shardMap().changedAt(), view.noticesChangedAt()));
     }
 
     public void addStops(List<QueryStop> newStops) {

@@ -158,7 +158,7 @@ public final class TickLink implements Ticks {
         return self() != null && silenceMs() < FRESH_WITHIN_MS && !inDoubt;
     }
 
-    /** Asks for each tick at once for a while, because this node has work that waits on them. */
+    @Override
     public void hurry() {
         parent.hurry();
     }

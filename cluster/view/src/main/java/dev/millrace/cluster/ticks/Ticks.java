@@ -42,6 +42,9 @@ public interface Ticks {
      */
     void submit(Submission submission, Consumer<Outcome> then);
 
+    /** Asks for each tick at once for a while, because this node has work that waits on them. */
+    default void hurry() {}
+
     /** Sends it to the leader once. It is not logged, and has no receipt. */
     void vouch(Vouch vouch);
 

@@ -86,6 +86,8 @@ public final class ClusterView {
     private long tickIndex;
     private long time;
     private long layoutVersion;
+    private long noticesVersion;
+    private long noticesChangedAt;
 
     /** 0 before the first tick. */
     public long tickIndex() {
@@ -387,6 +389,11 @@ public final class ClusterView {
         return sourceLosses;
     }
 
+    /** A view that has reached this time knows every stall, loss and rejection that this one does. */
+    public long noticesChangedAt() {
+        return noticesChangedAt;
+    }
+
     /** Whether every node reads a client's witness. See {@link NamedLosses#breakAround}. */
     public boolean hearsWitnesses() {
         return follows(Edition.NINTH);
@@ -468,7 +475,7 @@ public final class ClusterView {
         }
         tick.changes().forEach(this::apply);
         tickIndex = tick.index();
-        time = tick.time();
+        reach(tick.time());
     }
 
     /** For the sequencer alone, which builds a tick change by change and then applies the rest of it. */
@@ -507,6 +514,15 @@ public final class ClusterView {
             nextOffsets.put(stream.id(), snapshot.nextOffsets()[position++]);
         }
         tickIndex = members.standingsSinceTick = snapshot.tickIndex();
-        time = snapshot.time();
+        reach(snapshot.time());
+    }
+
+    private void reach(long newTime) {
+        time = newTime;
+        long version = shortfalls.version() + sourceLosses.version();
+        if (version != noticesVersion) {
+            noticesVersion = version;
+            noticesChangedAt = newTime;
+        }
     }
 }

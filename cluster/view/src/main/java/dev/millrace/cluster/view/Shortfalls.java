@@ -152,6 +152,10 @@ public final class Shortfalls implements ViewPart {
 
     private void add(int streamId, Gap span) {
         List<Gap> spans = delays.computeIfAbsent(streamId, id -> new ArrayList<>());
+        Gap last = spans.isEmpty() ? null : spans.get(spans.size() - 1);
+        if (last != null && last.from() <= span.from() && span.to() <= last.to()) {
+            return;
+        }
         Gap joined = span;
         while (!spans.isEmpty() && spans.get(spans.size() - 1).to() >= joined.from()) {
             joined = joined.joinedWith(spans.remove(spans.size() - 1));
