@@ -19,6 +19,9 @@ The error is true, and the input keeps those windows.
 The reader cannot have given the windows that its input never gave. Now take an input that goes on just after T. Until T the cluster has seen the same, so it has sent the same last line, and no window may follow that.
 So every design gives up the windows for some stall that ends. Running on unseen, or a longer wait, only moves T. A refusal with a `DROP ... FORCE` beside it moves the choice to the user, but then a plain `DROP` does not always work.
 
+A model that did not write this proof found it sound, but narrow. It shows that some T exists, and not that 16 s is the best. [A starved fork](h54-light-dropped-query-is-given-up.md#a-fork-that-is-starved) can now be told from a stuck one, and gets 10 minutes.
+A reader above such a fork still gets 16 s, because its `DROP` does not return until it has ended.
+
 **What changed.** Only subscribers were told, and the author of the `DROP` got an ordinary reply. From level 9 it has a notice.
 
 **Tests.** `DroppedReadersTest`. After a stall of 5 s the reader ends as usual. After one of 20 s, both the author and the subscribers are told, and the input has the window.

@@ -10,6 +10,7 @@ import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.fleet.Shape;
 import dev.millrace.simulator.world.Machine;
+import dev.millrace.testkit.KnownBug;
 import java.nio.charset.StandardCharsets;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
@@ -96,6 +97,23 @@ final class HeldStateTest {
         assertThat(desk.view(0).nextOffset(0))
                 .as("the rows that were taken in the end")
                 .isGreaterThan(3500L * 65);
+    }
+
+    @Test
+    @KnownBug(value = "H94", shows = "stopped by rows that came at once")
+    void norDoesOneStopAnIncrease() {
+        Desk desk = underLoad(
+                "ts",
+                3000,
+                "CREATE QUERY used AS SELECT meter, INCREASE(volts) AS x FROM " + SECONDS
+                        + " GROUP BY window_end, meter HAVING x > 207",
+                HeldStateTest::sendUntilTaken);
+        desk.fleet.hosts().forEach(host -> host.machine().pause());
+        desk.world.runFor(25_000);
+        desk.fleet.hosts().forEach(host -> host.machine().resume());
+        desk.world.runFor(10_000);
+
+        assertThat(desk.status().stoppedQueries()).as("stopped by rows that came at once").isEmpty();
     }
 
     private static void assertCutShort(Desk desk) {

@@ -46,8 +46,10 @@ final class HoldLog {
                     assertBounded(held, from, until, tick);
                 }
             } else if (change instanceof Change.HoldOwed owed) {
-                owedByStream.put(owed.streamId(), owed.until());
-                if (!owed.isCut()) {
+                if (owed.isCut()) {
+                    owedByStream.computeIfPresent(owed.streamId(), (id, until) -> Math.min(until, owed.until()));
+                } else {
+                    owedByStream.put(owed.streamId(), owed.until());
                     // While producers keep up, a hold is owed and yet none has begun.
                     Map.Entry<Long, Long> last = of(owed.streamId()).lastEntry();
                     assertBounded(
