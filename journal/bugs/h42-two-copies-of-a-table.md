@@ -17,4 +17,15 @@ A rebuild that only frees old rows leaves the old store untouched. If it finds n
 | Halve the share | It refuses tables that work today, and a node would still have to load those that it has |
 | Rebuild by way of the disk | Every joined query would wait for the read, and alarms keep the old store meanwhile anyway |
 
+**What is left.** A model testing the fix loaded a table of a key and 20 `DOUBLE` columns to its limit, 460,000 rows, on three nodes of 400 MiB. It then paused one node and updated a row every 2 s.
+The others ran out of heap in the rebuild and exited, and did so again after each start. Release 0.5.0 did the same.
+By arithmetic, each column is an array of just over 4 MiB, which takes a whole region of 8, so two copies of 100 MiB fill the heap. The rebuild outlives that, but the threads beside it do not.
+
+| Tried | Outcome |
+|---|---|
+| Ask `FreeHeap` for 32 MiB before each new column | Nodes exited in two runs of two. It never refused, and Java's own error came first |
+| Ask again before each block of rows too | The same, so what Java calls free may include the waste in those regions. Both were taken out again |
+
+Not tried: storing a column in pieces that are too small to take regions of their own, or charging a large array its whole regions.
+
 **Test.** `TablesTest.andNeverHoldsBothCopies`. The simulator has no collector, so it cannot show the failure itself.

@@ -113,7 +113,9 @@ final class HeldStateTest {
         desk.fleet.hosts().forEach(host -> host.machine().resume());
         desk.world.runFor(10_000);
 
-        assertThat(desk.status().stoppedQueries()).as("stopped by rows that came at once").isEmpty();
+        assertThat(desk.status().stoppedQueries())
+                .as("stopped by rows that came at once")
+                .isEmpty();
     }
 
     private static void assertCutShort(Desk desk) {

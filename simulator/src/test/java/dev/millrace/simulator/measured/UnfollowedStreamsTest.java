@@ -26,7 +26,8 @@ final class UnfollowedStreamsTest {
     @ParameterizedTest
     @CsvSource({"accepted_at,all,2500", "accepted_at,one,0", "ts,all,2500", "ts,loss,0"})
     void theyGiveTheSameMarks(String watermark, String fault, long afterMs) {
-        String columns = "(ts TIMESTAMP, id BIGINT, kw BIGINT, WATERMARK FOR ts AS " + watermark + " - INTERVAL '1 s');";
+        String columns =
+                "(ts TIMESTAMP, id BIGINT, kw BIGINT, WATERMARK FOR ts AS " + watermark + " - INTERVAL '1 s');";
         Desk desk = new Desk("CREATE STREAM s " + columns + "CREATE STREAM t " + columns
                 + IntStream.range(10, 40).mapToObj(n -> rules("s", n)).collect(Collectors.joining())
                 + "CREATE QUERY other AS SELECT kw FROM t WHERE kw < 0");
@@ -74,7 +75,8 @@ final class UnfollowedStreamsTest {
 
     /** The two streams' rows may land a tick apart, so an alarm's changes go by their order. */
     private static List<String> windows(Desk desk, String query, long before) {
-        boolean isAlarm = desk.view(0).catalog().findLives(query).get(0).registration().isAlarm();
+        boolean isAlarm =
+                desk.view(0).catalog().findLives(query).get(0).registration().isAlarm();
         return Desk.only(ResultLine.Window.class, desk.follow(new Cursor(query, 0L))).stream()
                 .filter(window -> window.end() < before)
                 .map(window -> (isAlarm ? window.rowCount() : window.end()) + ":" + window.gap())
