@@ -24,6 +24,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every node folds, and sends its partials through reducers. Each key is counted once, whatever fails, and whenever. */
 class ReducersTest {
@@ -36,6 +37,9 @@ class ReducersTest {
 
     /** The frames from just before a second's last tick until its results are out are fewer than this. */
     private static final int FRAMES = 130;
+
+    /** By about then the folders have dealt their hands, and the reducers have yet to send theirs. */
+    private static final int FRAMES_TO_DEAL = 50;
 
     enum Fault {
         KILL,
@@ -125,6 +129,24 @@ class ReducersTest {
 
         assertThat(delayOf(end)).isLessThan(300);
         assertThat(total("rerun", StepCounts::ranForOthers)).isEqualTo(2L * KEYS);
+        checkEveryWindow();
+    }
+
+    /** Their new starts answer the roll call, but never got the question about the hand. */
+    @ParameterizedTest
+    @ValueSource(ints = {75, 100, 125, 150})
+    void reducersThatAreBackAtOnceAreAskedAgain(int backAfterMs) {
+        begin();
+        long end = feedASecond();
+        scene.world.runFor(end - 1 - scene.world.wallMs());
+        runUntilSent(FRAMES_TO_DEAL);
+        for (Host victim : victimsOf(Role.BOTH_REDUCERS)) {
+            victim.hold();
+            victim.machine().kill();
+            scene.world.after(end + backAfterMs - scene.world.wallMs(), victim::release);
+        }
+
+        assertThat(delayOf(end)).isLessThan(400);
         checkEveryWindow();
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.ticks.StepCounts;
+import dev.millrace.simulator.fleet.Host;
 import dev.millrace.simulator.world.Machine;
 import java.util.List;
 import java.util.function.Consumer;
@@ -29,6 +30,21 @@ class RerunsTest {
     @Test
     void soIsAPausedOnes() {
         assertThat(rerunRowsAfter(Machine::pause, 250)).isEqualTo(ROWS);
+    }
+
+    /** Its new start answers the roll call, but never got the request for the rerun. */
+    @ParameterizedTest
+    @ValueSource(ints = {25, 75, 125, 175})
+    void aFolderThatIsBackAtOnceIsNotWaitedFor(int backAfterMs) {
+        Scene scene = new Scene(5, COUNT);
+        long end = ingestInMidSecond(scene);
+        Host folder = scene.fleet.hosts().get(FOLDER);
+        folder.hold();
+        folder.machine().kill();
+        scene.world.after(end + backAfterMs - scene.world.wallMs(), folder::release);
+        scene.world.runUntil(() -> !scene.results().isEmpty(), 2000);
+        assertThat(scene.results()).containsExactly((long) ROWS);
+        assertThat(scene.world.wallMs() - end).isLessThan(300);
     }
 
     @Test

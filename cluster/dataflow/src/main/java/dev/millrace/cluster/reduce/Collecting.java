@@ -1,6 +1,7 @@
 package dev.millrace.cluster.reduce;
 
 import dev.millrace.cluster.coverage.LanePartial;
+import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
@@ -22,7 +23,8 @@ final class Collecting {
 
     private static final long NOT_JOINED = Long.MIN_VALUE;
 
-    private record Source(int hand, String address) {}
+    /** By incarnation, since a new start never got what the old one was asked. */
+    private record Source(int hand, int incarnation) {}
 
     private final Hand first;
 
@@ -82,8 +84,9 @@ final class Collecting {
                 .orElseThrow();
     }
 
-    Inquiry inquiryOf(Hand hand, String address) {
-        return inquiries.computeIfAbsent(new Source(hand.index(), address), absent -> new Inquiry(hand, address));
+    Inquiry inquiryOf(Hand hand, Member reducer) {
+        return inquiries.computeIfAbsent(
+                new Source(hand.index(), reducer.incarnation()), absent -> new Inquiry(hand, reducer.address()));
     }
 
     long heldBytes() {

@@ -120,7 +120,7 @@ public final class Collector implements Ticks.Listener {
         boolean mayCome = false;
         BitSet least = null;
         for (String address : plan.addressesOf(hand.index(), view)) {
-            Inquiry inquiry = epoch.inquiryOf(hand, address);
+            Inquiry inquiry = epoch.inquiryOf(hand, Objects.requireNonNull(view.member(address)));
             inquiry.askIfDue(messenger, clock, patienceMs, view.time(), this::ownPartitions);
             if (!inquiry.isUnable() && !(inquiry.isAwaited() && rollCall.isSilent(address, 2 * patienceMs))) {
                 mayCome = true;

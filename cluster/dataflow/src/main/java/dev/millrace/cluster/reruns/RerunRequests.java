@@ -60,6 +60,7 @@ public final class RerunRequests {
         final Set<Integer> partitions = new TreeSet<>();
         List<BatchRef> batches = List.of();
         String asked = "";
+        int askedIncarnation;
         int passedOver;
         int doublings;
         long turnBeganMs;
@@ -237,7 +238,7 @@ public final class RerunRequests {
                 slower == 1 && suspects.contains(chase.batches.get(0).entryNode());
         long turnMs =
                 isOrphaned ? PATIENCES_IN_A_SHORT_TURN * patienceMs() : turnMs() * Math.max(crowd, slower * slower);
-        boolean silent = chase.awaitedSinceMs != NOT_AWAITED && rollCall.isSilent(chase.asked, patience * patienceMs());
+        boolean silent = chase.awaitedSinceMs != NOT_AWAITED && willNotAnswer(chase, patience * patienceMs());
         if (silent || nowMs - chase.turnBeganMs >= patience * turnMs) {
             chase.doublings = Math.min(MOST_DOUBLINGS, chase.doublings + (chase.passedOver == 0 && silent ? 0 : 1));
             passOver(chase);
@@ -260,6 +261,16 @@ public final class RerunRequests {
         return holder;
     }
 
+    /** A new start answers the roll call, but the request has gone with the old one. */
+    private boolean willNotAnswer(Chase chase, long patienceMs) {
+        return rollCall.isSilent(chase.asked, patienceMs) || incarnationOf(chase.asked) != chase.askedIncarnation;
+    }
+
+    private int incarnationOf(String address) {
+        Member member = view.member(address);
+        return member == null ? 0 : member.incarnation();
+    }
+
     private void passOver(Chase chase) {
         chase.passedOver++;
         chase.turnBeganMs = clock.steadyMs();
@@ -272,6 +283,7 @@ public final class RerunRequests {
         long askedAtMs = clock.steadyMs();
         for (Chase chase : reruns.keySet()) {
             chase.asked = holder;
+            chase.askedIncarnation = incarnationOf(holder);
             chase.awaitedSinceMs = askedAtMs;
         }
         messenger.ask(
