@@ -20,6 +20,7 @@ Each file records one design decision: the problem, what was tried and measured,
 - [changed-tests-0.5.0](changed-tests-0.5.0.md): An independent verdict on each test that 0.5.0 changed
 - [changed-tests-0.6.0-alarms-and-sql](changed-tests-0.6.0-alarms-and-sql.md): The same for the tests of alarms and SQL in 0.6.0, and what a tester tried
 - [changed-tests-0.6.0-results-and-state](changed-tests-0.6.0-results-and-state.md): The same for 0.6.0's fixes of results and state, and what was tried on them
+- [changed-tests-0.6.0-time-and-ingest](changed-tests-0.6.0-time-and-ingest.md): The same for 0.6.0, on holds, marks and ingest
 - [cheap-requests](cheap-requests.md): What a request costs
 - [checking-counted-or-told](checking-counted-or-told.md): Checking that each row counts or is told
 - [checks-after-the-fixes](checks-after-the-fixes.md): A review of the checks after the fixes
@@ -106,6 +107,7 @@ Each file records one design decision: the problem, what was tried and measured,
 - [promise-check-0.5.0-third](promise-check-0.5.0-third.md): A third, with sinks and planned restarts
 - [promise-check-0.5.0-fourth](promise-check-0.5.0-fourth.md): A fourth, with handovers and reused names
 - [promise-check-0.5.0-fifth](promise-check-0.5.0-fifth.md): A fifth, with tokens, sinks and restores
+- [promise-check-0.6.0](promise-check-0.6.0.md): A promise check of 0.6.0, with sick machines and a roll from 0.5.0
 - [promise-checker](promise-checker.md): A second, black-box checker
 - [promises-again](promises-again.md): Checking every promise again
 - [prompt-in-overload](prompt-in-overload.md): Keeping accepted records prompt in an overload

@@ -496,6 +496,35 @@ final class BacklogsTest {
         assertThat(desk.view(0).spells(0).delayedBefore() - stalledAt).isBetween(590_000L, 610_000L);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "",
+                ", WATERMARK FOR ts AS accepted_at - INTERVAL '2 s'",
+                ", WATERMARK FOR ts AS accepted_at - INTERVAL '1 minute'"
+            })
+    void aWindowThatHoldsAStallButNotItsSlowBacklogIsMarked(String watermark) {
+        desk = new Desk("CREATE STREAM s (ts TIMESTAMP, kw INT" + watermark + ")");
+        desk.sql(count("arrived", "HOP(s, accepted_at, INTERVAL '5 s', INTERVAL '30 s')"));
+        start = desk.now();
+        boolean leads = desk.fleet.hosts().get(1).address().equals(desk.status().leader());
+        Gateway slow = new Gateway("slow", leads ? 2 : 1, 440, 0);
+        slow.send(0);
+        desk.world.runFor(32_000);
+        long stalledAt = desk.now();
+        slow.entry.machine().pause();
+        desk.world.runFor(5_000);
+        slow.entry.machine().resume();
+        desk.world.runFor(30_000);
+
+        assertThat(Desk.only(ResultLine.Window.class, desk.follow(new Cursor("arrived", 0L))))
+                .filteredOn(window ->
+                        window.end() > stalledAt && Desk.valuesOf(window).get(0) < 58)
+                .hasSizeGreaterThan(3)
+                .as("the short windows")
+                .allMatch(ResultLine.Window::gap);
+    }
+
     @Test
     void whichAWatermarkShows() {
         begin(false);
