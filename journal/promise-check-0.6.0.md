@@ -41,6 +41,10 @@ In run D a request waited 1.25 s at a node that was starting. Its notices left o
 
 A producer with no id behind a balancer had most of its windows on measured time marked while a fault came every 17 s or so. Its address is awaited for 15 s after each, so the holds run into their bound.
 
+## After the fixes
+
+Runs C and B were repeated at 5463c329 with new seeds, and 21,206 more acknowledged requests. Every check of promises 1, 2, 6, 9 and 10 above was kept. Needless marks were not judged again.
+
 ## The roll in a storm
 
 `python3 -m promises roll`, with 2,000 records a second and 100 queries, kept all six of its checks at ab521556. It checked 9,147 windows, and the worst second's p99 was 735 ms.
