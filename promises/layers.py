@@ -28,10 +28,9 @@ _SESSION_GAP_MS = 700
 
 @dataclass
 class Known:
-    """Each of `rows` has `time`, on the queries' clock. `partial` has the ends of each query's partial windows."""
+    """Each of `rows` has `time`, on the queries' clock."""
 
     rows: list
-    partial: dict
     results: dict = field(default_factory=dict)
 
 
@@ -231,7 +230,7 @@ def _overload(hold):
         changes = defaultdict(list)
         raised, runs = set(), {}
         for end, rows in sorted(known.results["by_feeder"].items()):
-            for row in rows if end not in known.partial["by_feeder"] else ():
+            for row in rows:
                 key, since = row["feeder"], end
                 if key not in raised and row["kw"] > 2:
                     began, latest = runs.get(key, (None, None))
@@ -386,9 +385,9 @@ def on_clock(clock):
     return {name: layer for name, layer in LAYERS.items() if clock in layer.clocks}
 
 
-def serial_run(clock, rows, partial):
+def serial_run(clock, rows):
     """A row on measured time has the `watermark` that it met."""
-    known = Known(rows, partial)
+    known = Known(rows)
     for name, layer in on_clock(clock).items():
         known.rows = [row for row in rows if not layer.leaves_out(row)]
         known.results[name] = dict(sorted(layer.serial(known).items()))

@@ -91,7 +91,7 @@ def _add_alarm(add):
 def _add_stories(add):
     """One record goes through every layer. An alarm is raised, acknowledged and cleared."""
     rows = [{"ts": 5500, "time": 5500, "accepted_at": 5600, "feeder": 0, "meter": 3, "kw": 2.5, "reg": 7}]
-    results = layers.serial_run("live", rows, {"by_feeder": set()})
+    results = layers.serial_run("live", rows)
     results["newcomer"] = results["by_feeder"]
     lines = [
         {"query": name, "window_start": end - 1000, "window_end": end, "rows": given}

@@ -44,12 +44,8 @@ def watermark_at(story, time):
 
 @cache
 def _serial_runs(evidence):
-    """Each story with its results. Only the first second can be partial, and only on the cluster's clock."""
-    runs = []
-    for story in evidence.events["story"]:
-        partial = {-(-story.starts_at // 1000) * 1000} if story.clock != "history" else set()
-        runs.append((story, layers.serial_run(story.clock, rows_of(story), {"by_feeder": partial})))
-    return runs
+    """Each story with its results."""
+    return [(story, layers.serial_run(story.clock, rows_of(story))) for story in evidence.events["story"]]
 
 
 def _compare(what, lines, results, until):

@@ -1,5 +1,6 @@
 package dev.millrace.engine;
 
+import dev.millrace.engine.alarm.Leans;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Holds;
@@ -83,10 +84,13 @@ public interface WindowShard {
     void doubtStart(long queryId, long before);
 
     /**
-     * The alarm, which has just been added, judges no partial window that ends by this. Nobody would be given its changes, or the rows of the results
-     * that it reads may be wrong in any way and not just too few. No checkpoint keeps this.
+     * The alarm, which has just been added, judges no partial window that ends by this. Nobody would be given its changes, or it reads
+     * partial windows through a derived stream from before level 9. No checkpoint keeps this.
      */
     void skipPartialWindows(long queryId, long through);
+
+    /** The alarm, which has just been added, reads rows of its inputs' partial windows. No checkpoint keeps this. */
+    void readPartialRows(long queryId, Leans rows);
 
     /** Marks the stream's windows on {@code accepted_at} that overlap the span, and holds no alarm back. It comes as a {@link #gap} does. */
     void markDelay(int streamId, Gap span);

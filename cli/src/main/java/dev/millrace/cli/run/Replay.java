@@ -10,6 +10,7 @@ import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.ResultBlock;
 import dev.millrace.engine.Twin;
 import dev.millrace.engine.WindowNote;
+import dev.millrace.engine.alarm.Leans;
 import dev.millrace.engine.table.TableChange;
 import dev.millrace.records.Limits;
 import dev.millrace.records.Watermark;
@@ -57,6 +58,7 @@ final class Replay {
     /** By query, the derived streams that it is an input of. */
     private final Map<Long, Set<DerivedRun>> readers = new HashMap<>();
 
+    private final Map<String, Leans> leansByKey = new HashMap<>();
     private final Map<String, RegisteredQuery> registeredByKey = new HashMap<>();
     private final Map<Long, LateRows> leftOut = new TreeMap<>();
     private final long endsAt;
@@ -241,10 +243,14 @@ final class Replay {
                 run != null ? run.completeFrom() : rule != null && rule.followsData() ? 0 : startsAt);
         registered.add(query);
         registeredByKey.put(create.name().key(), query);
+        Leans rows = create.derived() == null
+                ? Leans.EXACT
+                : leansOf(create.derived().derivation());
+        leansByKey.put(create.name().key(), rows.through(plan));
         if (run != null) {
             run.add(query);
             if (query.isAlarm() && !readsWholeRows(create)) {
-                run.lane.shard.skipPartialWindows(query.id(), Long.MAX_VALUE);
+                run.lane.shard.readPartialRows(query.id(), rows);
             }
         } else {
             graph.add(query);
@@ -253,7 +259,15 @@ final class Replay {
         tablesOf(create).add(query.id(), plan);
     }
 
-    /** See {@link dev.millrace.engine.WindowShard#skipPartialWindows}. */
+    private Leans leansOf(Derivation plan) {
+        return Leans.of(
+                plan,
+                plan.inputs().stream()
+                        .map(input -> leansByKey.getOrDefault(input.query().key(), Leans.UNKNOWN))
+                        .toList());
+    }
+
+    /** See {@link dev.millrace.engine.WindowShard#readPartialRows}. */
     private boolean readsWholeRows(Statement.CreateQuery alarm) {
         return script.withInputs(List.of(alarm)).stream()
                 .noneMatch(query -> query.plan().givesPartialWindows()

@@ -21,6 +21,9 @@ public interface Alarm {
         return take(readings);
     }
 
+    /** See {@link dev.millrace.engine.WindowShard#readPartialRows}. */
+    default void readPartialRows(Leans rows) {}
+
     /** Whether it has a use for the rows of the partial window that ends here. */
     default boolean readsPartial(long end) {
         return true;

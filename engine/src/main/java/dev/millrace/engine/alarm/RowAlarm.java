@@ -11,6 +11,7 @@ import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.sql.plan.Rhythm;
 import java.util.Comparator;
 import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,8 @@ public final class RowAlarm extends ConditionAlarm {
 
     /** No table can change between the closes of the windows through this end. */
     private long filteredThrough = Long.MIN_VALUE;
+
+    private boolean readsWrongValues;
 
     public RowAlarm(
             QueryPlan.Alarm plan,
@@ -77,6 +80,23 @@ public final class RowAlarm extends ConditionAlarm {
     @Override
     public boolean readsPartial(long end) {
         return isStamped() || !sumsUpPartial.test(end);
+    }
+
+    @Override
+    public void readPartialRows(Leans rows) {
+        readsWrongValues = !isStamped() && !rows.areExact();
+    }
+
+    /** Such a row stands until the key's next, so a wrong one is skipped, and told if it may have mattered. */
+    @Override
+    public boolean takePartial(Readings readings) {
+        if (!readsWrongValues) {
+            return take(readings);
+        }
+        if (IntStream.range(0, readings.count()).anyMatch(row -> judge.meets(rule.raise(), readings, row))) {
+            noteMiss();
+        }
+        return true;
     }
 
     /** Each key's rows come in the order of their times. */

@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +52,7 @@ public final class WindowAlarm extends ConditionAlarm {
 
     private final Readings buffer;
     private final WindowGrid grid;
+    private final QueryPlan.Windowed windows;
     private final WindowReading shape;
     private final Turns raiseTurns;
     private final Turns clearTurns;
@@ -65,6 +67,9 @@ public final class WindowAlarm extends ConditionAlarm {
 
     /** With no key, on {@code accepted_at}, it watches for a lack of rows even if none ever came. */
     private final boolean watchesFromStart;
+
+    /** The same under a watermark that follows the clock, from its first whole window under the ninth edition. */
+    private final boolean watchesByClock;
 
     /** On {@code accepted_at}, no gap before this concerns it. */
     private final long startsAt;
@@ -84,6 +89,11 @@ public final class WindowAlarm extends ConditionAlarm {
     /** The keys of the block in hand that the filter shuts out, once that has been asked. */
     private @Nullable Set<Key> shutOut;
 
+    /** Of its partial windows' readings. Null unless they hold rows of an input's partial windows. */
+    private @Nullable Leans leans;
+
+    private WindowReading partialShape;
+
     public WindowAlarm(
             QueryPlan.Alarm plan,
             RegisteredQuery query,
@@ -92,7 +102,7 @@ public final class WindowAlarm extends ConditionAlarm {
             @Nullable KeyFilter filter,
             Surroundings log) {
         super((AlarmRule.OnCondition) plan.rule(), new Changes(buffer.keys, plan.givesReasons()), judge);
-        QueryPlan.Windowed windows = (QueryPlan.Windowed) plan.source();
+        windows = (QueryPlan.Windowed) plan.source();
         this.log = log;
         queryId = query.id();
         gaps = log.gapsOf(queryId);
@@ -105,6 +115,7 @@ public final class WindowAlarm extends ConditionAlarm {
         this.buffer = buffer;
         grid = WindowGrid.of(plan);
         shape = new WindowReading(windows, rule.keyCount());
+        partialShape = shape;
         raiseTurns = new Turns(rule.raise().condition(), shape::isBent);
         clearTurns = new Turns(rule.clear().condition(), shape::isBent);
         completeFrom = query.completeFrom();
@@ -115,10 +126,18 @@ public final class WindowAlarm extends ConditionAlarm {
         tables = filter;
         watchesFromStart =
                 (empties.keepsQuietKeys() || earlierEmpties.keepsQuietKeys()) && rule.keyCount() == 0 && onArrival;
+        watchesByClock =
+                empties.keepsQuietKeys() && rule.keyCount() == 0 && watermark != null && !watermark.followsData();
         if (watchesFromStart) {
             keep(NO_KEY);
             wakesAfter = startsAt;
         }
+    }
+
+    @Override
+    public void readPartialRows(Leans rows) {
+        leans = rows.through(windows);
+        partialShape = new WindowReading(leans, rule.keyCount());
     }
 
     @Override
@@ -191,6 +210,9 @@ public final class WindowAlarm extends ConditionAlarm {
         if (end >= wakesAllAt()) {
             keptKeys().forEach(this::keep);
         }
+        if (end >= beginsToWatchAt()) {
+            keep(NO_KEY);
+        }
         judgedThrough = end;
         KeyFilter filter = filterAt(end);
         if (newRules && filter != null) {
@@ -242,6 +264,14 @@ public final class WindowAlarm extends ConditionAlarm {
             return NEVER;
         }
         return keyCount() == 0 ? NEVER : grid.firstEndAfter(from);
+    }
+
+    /** The first window that it judges for a lack of rows, if none has come. */
+    private long beginsToWatchAt() {
+        long from = log.rules().time(Edition.NINTH);
+        return !watchesByClock || keyCount() > 0 || from == RuleChange.NOT_YET
+                ? NEVER
+                : grid.firstEndAfter(Math.max(Math.max(from, judgedThrough), grid.lastPartialEnd(completeFrom)));
     }
 
     private EmptyWindows emptiesAt(long end) {
@@ -300,7 +330,7 @@ public final class WindowAlarm extends ConditionAlarm {
         long next = idle || log.rules().time(Edition.SECOND) == RuleChange.NOT_YET
                 ? NEVER
                 : grid.firstEndAfter(Math.max(wakesAfter, log.rules().time(Edition.SECOND)));
-        return Math.min(next, wakesAllAt());
+        return Math.min(next, Math.min(wakesAllAt(), beginsToWatchAt()));
     }
 
     @Override
@@ -387,19 +417,26 @@ public final class WindowAlarm extends ConditionAlarm {
         boolean isFifth = log.rules().appliesToClose(Edition.FIFTH, end);
         boolean wouldBreak = isFifth && (onArrival || onResults) && state.onHold && !awaited;
         boolean surplus = log.outages().endOfGapAt(start) > start || (wouldBreak && delays.overlap(from, end));
+        WindowReading bent = isPartial ? partialShape : shape;
+        Leans leaning = isPartial ? leans : null;
         BooleanSupplier isExplained = () -> (isFifth && awaited)
-                ? !isSure(state, readings, row, surplus)
-                : shape.gapCouldExplain(
-                        readings, row, surplus, log.rules().appliesToClose(Edition.SIXTH, end), verdict);
+                ? !isSure(state, bent, readings, row, surplus)
+                : bent.gapCouldExplain(readings, row, surplus, log.rules().appliesToClose(Edition.SIXTH, end), verdict);
         // A mere delay keeps no key from changing, since a greedy producer can cause one.
         boolean doubtful = (gap || isPartial || (marked && wouldBreak))
-                && (empty || (onResults && wouldBreak && marked) || judge.uncounted(isExplained));
+                && (empty
+                        || (onResults && wouldBreak && marked)
+                        || (leaning != null && !canJudge(state, leaning))
+                        || judge.uncounted(isExplained));
         boolean followsMark =
                 state.heldBack || (onArrival && marks.overlap(isPartial ? from : start - grid.slideMs(), end));
         state.heldBack = doubtful && awaited && gap;
         state.holdHasGap = marks.overlap(from, end) || (state.onHold && state.holdHasGap);
         if (isPartial && awaited && !doubtful && readsSample(state)) {
             state.holdHasGap = true;
+        }
+        if (leaning != null && awaited && doubtful) {
+            noteMiss();
         }
         if (!doubtful) {
             if (wouldBreak && (state.holdHasGap || state.beganLate)) {
@@ -418,12 +455,26 @@ public final class WindowAlarm extends ConditionAlarm {
 
     /** Whether the key's next change rests on a mean or the like, which earlier rows could have moved either way. */
     private boolean readsSample(KeyState state) {
-        return shape.reads(rule.raise().condition(), Part.OTHER)
-                || (state.isRaised() && shape.reads(rule.clear().condition(), Part.OTHER));
+        Leans leaning = leans;
+        if (leaning == null) {
+            return conditionsOf(state).anyMatch(condition -> shape.reads(condition, Part.OTHER));
+        }
+        // A key clears only if all its rows would, and some may be missing.
+        return (decidingRows != null && state.isRaised()) || conditionsOf(state).anyMatch(leaning::readsSample);
+    }
+
+    private boolean canJudge(KeyState state, Leans leaning) {
+        return leaning.areExactBefore(rule.keyCount()) && conditionsOf(state).allMatch(leaning::canJudge);
+    }
+
+    /** Those on which the key's next change rests. */
+    private Stream<Expr> conditionsOf(KeyState state) {
+        Expr raises = rule.raise().condition();
+        return state.isRaised() ? Stream.of(raises, rule.clear().condition()) : Stream.of(raises);
     }
 
     /** Whether the key's awaited verdict stands, whatever a gap did to the window. */
-    private boolean isSure(KeyState state, Readings readings, int row, boolean surplus) {
+    private boolean isSure(KeyState state, WindowReading bent, Readings readings, int row, boolean surplus) {
         if (log.rules().appliesToClose(Edition.SIXTH, readings.end())) {
             Expr raises = rule.raise().condition();
             Expr clears = new Expr.Call(
@@ -431,7 +482,7 @@ public final class WindowAlarm extends ConditionAlarm {
                     List.of(raises, BentValues.FALSE, rule.clear().condition()),
                     ColumnType.BOOLEAN);
             boolean isSeventh = log.rules().appliesToClose(Edition.SEVENTH, readings.end());
-            return shape.staysTrue(state.isRaised() ? clears : raises, readings, row, surplus, isSeventh, judge);
+            return bent.staysTrue(state.isRaised() ? clears : raises, readings, row, surplus, isSeventh, judge);
         }
         Predicate<Expr> meets = condition -> judge.meets(condition, readings, row);
         return state.isRaised()

@@ -68,6 +68,19 @@ final class WindowReading {
                 .toList();
     }
 
+    /** For a window whose rows come of partial windows, which bends the columns that lean. */
+    WindowReading(Leans leans, int keyCount) {
+        this.keyCount = keyCount;
+        parts = leans.columns().stream()
+                .map(lean -> switch (lean.way()) {
+                    case SUM -> Part.SUM;
+                    case MAX -> Part.MAX;
+                    case MIN -> Part.MIN;
+                    case NONE, ANY -> Part.OTHER;
+                })
+                .toList();
+    }
+
     boolean reads(Expr condition, Part part) {
         return Exprs.hasLeaf(condition, leaf -> leaf instanceof Expr.Input input && parts.get(input.index()) == part);
     }

@@ -13,6 +13,7 @@ import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.ResultBlock;
 import dev.millrace.engine.Twin;
 import dev.millrace.engine.WindowShard;
+import dev.millrace.engine.alarm.Leans;
 import dev.millrace.engine.group.KeyBounds;
 import dev.millrace.engine.group.Sections;
 import dev.millrace.engine.sharing.LateEntry;
@@ -221,6 +222,11 @@ public final class TwoClockShard implements WindowShard {
     @Override
     public void doubtStart(long queryId, long before) {
         streamsByQuery.get(queryId).order(shard -> shard.doubtStart(queryId, before));
+    }
+
+    @Override
+    public void readPartialRows(long queryId, Leans rows) {
+        streamsByQuery.get(queryId).order(shard -> shard.readPartialRows(queryId, rows));
     }
 
     @Override

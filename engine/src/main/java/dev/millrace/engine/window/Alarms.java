@@ -10,6 +10,7 @@ import dev.millrace.engine.alarm.Changes;
 import dev.millrace.engine.alarm.Handling;
 import dev.millrace.engine.alarm.JoinedLimits;
 import dev.millrace.engine.alarm.KeyFilter;
+import dev.millrace.engine.alarm.Leans;
 import dev.millrace.engine.alarm.Outages;
 import dev.millrace.engine.alarm.Readings;
 import dev.millrace.engine.alarm.Surroundings;
@@ -337,6 +338,13 @@ final class Alarms {
                     attempt(alarm, () -> feed(alarm, false));
                 }
             }
+        }
+    }
+
+    void readPartialRows(long queryId, Leans rows) {
+        StandingAlarm alarm = byId.get(queryId);
+        if (alarm != null) {
+            alarm.keys.readPartialRows(rows);
         }
     }
 

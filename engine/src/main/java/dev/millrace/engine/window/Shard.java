@@ -11,6 +11,7 @@ import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.ResultBlock;
 import dev.millrace.engine.WindowShard;
 import dev.millrace.engine.alarm.CloseTimes;
+import dev.millrace.engine.alarm.Leans;
 import dev.millrace.engine.group.KeyBounds;
 import dev.millrace.engine.sharing.PartialEntry;
 import dev.millrace.engine.time.Delays;
@@ -202,6 +203,10 @@ public final class Shard {
 
     public void doubtStart(long queryId, long before) {
         results.missed.doubtStart(queryId, before);
+    }
+
+    public void readPartialRows(long queryId, Leans rows) {
+        results.alarms.readPartialRows(queryId, rows);
     }
 
     public void skipPartialWindows(long queryId, long through) {

@@ -110,6 +110,7 @@ final class Stacked implements Promise {
                 require(lost.to() > passed, () -> layer.name() + " had passed " + lost);
                 require(
                         mayHaveMissedAChange(layer, lost, history)
+                                || (layer.kind() == Layer.Kind.ALARM && lost.to() <= wholeAfter)
                                 || wasOpenInADoubt(lost.to() - reachMs, heard, history),
                         () -> layer + " gave " + lost);
                 checkNoneIn(

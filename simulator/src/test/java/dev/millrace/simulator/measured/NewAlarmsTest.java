@@ -2,14 +2,21 @@ package dev.millrace.simulator.measured;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.cluster.delivery.Cursor;
+import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.simulator.fleet.Shape;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** An alarm over results judges its partial windows if they only lack rows. */
+/** An alarm over results judges its partial windows as far as the missing rows allow. */
 final class NewAlarmsTest {
     private static final String HOUR = ", INTERVAL '1' SECOND, INTERVAL '1' HOUR)";
+    private static final String TRIPS =
+            "CREATE QUERY trips AS SELECT k, COUNT(*) AS n, MAX(v) AS top, AVG(v) AS mean FROM HOP(s, ts" + HOUR
+                    + " GROUP BY window_end, k;";
 
     private final Desk desk = new Desk(Shape.ofNodes(1), """
             CREATE STREAM s (ts TIMESTAMP, k INT, v BIGINT, WATERMARK FOR ts AS accepted_at - INTERVAL '1' SECOND);
@@ -27,11 +34,81 @@ final class NewAlarmsTest {
         assertThat(raisedAfter(statements)).isOne();
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "trips PER k RAISE WHEN n >= 3",
+                "trips PER k RAISE WHEN top > 7002",
+                "trips PER k RAISE WHEN n >= 3 FOR 2 SECONDS",
+                "trips PER k RAISE WHEN SUM(n) >= 3",
+                "(SELECT k, SUM(n) / 2 AS m FROM trips GROUP BY window_end, k) PER k RAISE WHEN m >= 3",
+                "(SELECT k FROM trips WHERE n >= 3) PER k RAISE WHEN COUNT(*) > 0",
+                "(SELECT k, n FROM trips UNION ALL SELECT k, n FROM old) PER k RAISE WHEN n >= 5",
+                "trips JOIN (SELECT k, n AS m FROM old) USING (window_end, k) PER k RAISE WHEN n >= 5 AND m > 0"
+            })
+    void soIsOneOnTheValuesOfANewInput(String alarm) {
+        assertThat(raisedAfter(TRIPS + "CREATE ALARM q ON " + alarm)).isOne();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "n >= 3, false",
+        "top > 7002, false",
+        "mean > 7002, true",
+        "COUNT(*) FILTER (WHERE mean > 7002) > 0, true"
+    })
+    void onlyAChangeThatRestsOnASampleIsMarked(String condition, boolean isMarked) {
+        raisedAfter(TRIPS + "CREATE ALARM q ON trips PER k RAISE WHEN " + condition);
+        assertThat(linesOf(ResultLine.Window.class)).map(ResultLine.Window::gap).containsExactly(isMarked);
+        assertThat(linesOf(ResultLine.Lost.class)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "trips PER k RAISE WHEN n < 100",
+                "trips PER k RAISE WHEN top < 9000",
+                "(SELECT k, n - LAG(n) OVER (PARTITION BY k ORDER BY window_end) AS step FROM trips) PER k RAISE WHEN step > 0",
+                "trips PER n RAISE WHEN top > 0",
+                "(SELECT k, 100 - n AS spare FROM trips) PER k RAISE WHEN spare > 5",
+                "(SELECT k FROM trips WHERE n < 100) PER k RAISE WHEN COUNT(*) > 0",
+                "old o LEFT JOIN (SELECT k, n FROM trips WHERE n > 99) t USING (window_end, k) PER k RAISE WHEN t.n IS NULL"
+            })
+    void oneThatEarlierRowsCouldUndoIsToldAsALoss(String alarm) {
+        assertThat(raisedAfter(TRIPS + "CREATE ALARM q ON " + alarm)).isZero();
+        assertThat(linesOf(ResultLine.Lost.class)).isNotEmpty();
+    }
+
+    @Test
+    void theValuesLeanTheSameWayAfterARestart() {
+        raisedAfter(TRIPS + "CREATE ALARM q ON trips PER k RAISE WHEN n > 12;"
+                + "CREATE ALARM low ON trips PER k RAISE WHEN n < 100");
+        desk.restartFromCheckpoints();
+        desk.send(null, "{\"ts\":%d,\"k\":1,\"v\":1}\n".formatted(desk.now()));
+        desk.world.runFor(10_000);
+        assertThat(desk.raised("q").get(0).keys().rowCount()).isOne();
+        assertThat(desk.raised("low").get(0).keys().rowCount()).isZero();
+    }
+
+    @Test
+    void aLowCountWithNoKeyRaisesThoughNoRecordEverCame() {
+        desk.sql("CREATE ALARM q ON TUMBLE(s, ts, INTERVAL '2' SECOND) RAISE WHEN COUNT(*) < 1");
+        desk.world.runFor(10_000);
+        assertThat(linesOf(ResultLine.Window.class))
+                .map(ResultLine.Window::isPartial)
+                .containsExactly(false);
+        assertThat(desk.raised("q").get(0).keys().rowCount()).isOne();
+    }
+
     @Test
     void theValuesOfAnInputsPartialWindowsRaiseNothing() {
         assertThat(raisedAfter("CREATE QUERY sums AS SELECT k, COUNT(*) AS n FROM HOP(s, ts" + HOUR
                         + " GROUP BY window_end, k; CREATE ALARM q ON sums PER k RAISE WHEN n < 100"))
                 .isZero();
+    }
+
+    private <T> List<T> linesOf(Class<T> kind) {
+        return Desk.only(kind, desk.follow(new Cursor("q", 0L)));
     }
 
     private int raisedAfter(String statements) {

@@ -1,5 +1,6 @@
 package dev.millrace.sql.plan;
 
+import dev.millrace.records.Watermark;
 import dev.millrace.sql.Statement;
 import java.util.List;
 import java.util.function.Predicate;
@@ -37,7 +38,8 @@ public final class Notices {
                     rule.raise().condition(),
                     true,
                     input -> isCount(windows.outputs().get(input.index()), windows));
-            return low && (rule.keyCount() > 0 || windows.timing().watermark() != null) ? UNHEARD_KEYS : null;
+            Watermark watermark = windows.timing().watermark();
+            return low && (rule.keyCount() > 0 || (watermark != null && watermark.followsData())) ? UNHEARD_KEYS : null;
         }
         return wantsNone(windows.having(), true, input -> isCount(input, windows)) ? EMPTY_WINDOWS : null;
     }

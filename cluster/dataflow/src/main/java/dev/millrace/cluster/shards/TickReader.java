@@ -14,6 +14,7 @@ import dev.millrace.cluster.view.Tick;
 import dev.millrace.cluster.view.TickBatch;
 import dev.millrace.engine.Lane;
 import dev.millrace.engine.RegisteredQuery;
+import dev.millrace.engine.alarm.Leans;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -376,7 +377,12 @@ final class TickReader {
         if (registration.isAlarm()) {
             boolean readsWholeRows =
                     ticks.view().derived().givesWholeRowsTo(query, ticks.view().catalog());
-            windows.skipPartialWindows(query.id(), readsWholeRows ? query.givesEndsAfter() : Long.MAX_VALUE);
+            Leans rows = readsWholeRows ? null : ticks.view().derived().leansOf(registration.streamId());
+            windows.skipPartialWindows(
+                    query.id(), readsWholeRows || rows != null ? query.givesEndsAfter() : Long.MAX_VALUE);
+            if (rows != null && query.measured() != null) {
+                windows.readPartialRows(query.id(), rows);
+            }
         }
         ticks.view().catalog().tookOverAt(query).ifPresent(time -> windows.takeOver(query.id(), time));
         if (registration.keepsLatestRows()) {

@@ -23,6 +23,7 @@ import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.ResultBlock;
 import dev.millrace.engine.ScratchOverflow;
 import dev.millrace.engine.WindowShard;
+import dev.millrace.engine.alarm.Leans;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Holds;
@@ -194,6 +195,10 @@ final class Windows {
 
     void doubtStart(long queryId, long before) {
         step(() -> shard.doubtStart(queryId, before));
+    }
+
+    void readPartialRows(long queryId, Leans rows) {
+        step(() -> shard.readPartialRows(queryId, rows));
     }
 
     void skipPartialWindows(long queryId, long through) {

@@ -1,6 +1,7 @@
 package dev.millrace.cluster.view;
 
 import dev.millrace.engine.QueryStop;
+import dev.millrace.engine.alarm.Leans;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Holds;
@@ -118,7 +119,8 @@ public sealed interface Change
                 Change.LossWitnessed,
                 Change.RetentionLengthened,
                 Change.JoinsExpired,
-                Change.DelaysLanded {
+                Change.DelaysLanded,
+                Change.RowsLean {
     /** Up to the tick with this time, the log is judged by the edition before. In a new cluster that is the first tick. */
     interface NewRules {
         Edition edition();
@@ -381,6 +383,9 @@ public sealed interface Change
 
     /** No row of this new derived stream comes of a partial window. Only from level 9. */
     record RowsWhole(int streamId) implements Change {}
+
+    /** Some rows of this new derived stream come of partial windows. Only from level 9. */
+    record RowsLean(int streamId, Leans leans) implements Change {}
 
     /** The weak marks that a derived stream's watermark has yet to pass. Only from level 9. */
     record WeakMarksKept(int streamId, Marks marks) implements Change {}

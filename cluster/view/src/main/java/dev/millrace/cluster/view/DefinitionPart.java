@@ -50,6 +50,7 @@ final class DefinitionPart implements ViewPart {
         });
         changes.on(Change.DerivedMoved.class, moved -> derived.put(moved));
         changes.on(Change.WeakMarksKept.class, kept -> derived.put(kept));
+        changes.on(Change.RowsLean.class, leaning -> derived.put(leaning));
         changes.on(Change.RowsWhole.class, whole -> derived.put(whole));
         changes.on(Change.InputsBegun.class, begun -> derived.put(begun));
         changes.on(Change.StartDoubted.class, doubted -> derived.put(doubted));

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.view;
 
+import dev.millrace.engine.alarm.Leans;
 import dev.millrace.records.Name;
 import dev.millrace.sql.plan.Derivation;
 import java.util.Collection;
@@ -29,6 +30,7 @@ public final class DerivedStreams {
     private final Map<Integer, DerivedStream> dropped = new TreeMap<>();
     private final Map<Integer, Change.StartDoubted> doubts = new TreeMap<>();
     private final Map<Integer, Change.RowsWhole> whole = new TreeMap<>();
+    private final Map<Integer, Change.RowsLean> leaning = new TreeMap<>();
 
     /** In order of id, so each comes after those under it. */
     public Collection<DerivedStream> all() {
@@ -171,6 +173,16 @@ public final class DerivedStreams {
                 : whole.containsKey(streamId) || query.completeFrom() > stream.completeFrom();
     }
 
+    /** Of its rows that come of partial windows. Null if it has none, or is from before level 9. */
+    public @Nullable Leans leansOf(int streamId) {
+        Change.RowsLean rows = leaning.get(streamId);
+        return rows == null ? null : rows.leans();
+    }
+
+    void put(Change.RowsLean rows) {
+        leaning.put(rows.streamId(), rows);
+    }
+
     void put(Change.RowsWhole rows) {
         whole.put(rows.streamId(), rows);
     }
@@ -203,6 +215,7 @@ public final class DerivedStreams {
         dropped.remove(streamId);
         doubts.remove(streamId);
         whole.remove(streamId);
+        leaning.remove(streamId);
     }
 
     /** Only a snapshot has these, after the stream's drop. */
@@ -215,7 +228,8 @@ public final class DerivedStreams {
                         dropped.values().stream().map(Change.StreamDerived::new),
                         liveChanges(),
                         doubts.values().stream(),
-                        whole.values().stream())
+                        whole.values().stream(),
+                        leaning.values().stream())
                 .<Change>flatMap(changes -> changes)
                 .toList();
     }

@@ -153,7 +153,7 @@ public final class DerivedRule {
                 if (change instanceof Change.StreamDerived made
                         && view.derived().get(made.stream().streamId()) != null) {
                     starts.of(made.stream()).ifPresent(make);
-                    starts.wholeRowsOf(made.stream()).ifPresent(make);
+                    starts.rowsOf(made.stream()).ifPresent(make);
                 }
             }
         }

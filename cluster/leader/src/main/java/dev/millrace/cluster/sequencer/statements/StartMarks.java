@@ -5,11 +5,14 @@ import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.DerivedStream;
 import dev.millrace.cluster.view.OwnMarks;
 import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.engine.alarm.Leans;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.WindowGrid;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** Finds how long the start of a new derived stream is in doubt. A query that began after some records lacks the sessions and matches that those would have begun. */
 public final class StartMarks {
@@ -55,14 +58,39 @@ public final class StartMarks {
     }
 
     /** The streams under it must have had theirs. A join with a side that has yet to begin may give rows that it should not. */
-    public Optional<Change> wholeRowsOf(DerivedStream stream) {
+    public Optional<Change> rowsOf(DerivedStream stream) {
+        if (!view.follows(Edition.NINTH)) {
+            return Optional.empty();
+        }
         QueryInfo first = stream.input(0, view.catalog());
         boolean isWhole = stream.completeFrom()
                         <= view.derived().state(stream.streamId()).place().through()
                 || (stream.lives().length == 1 && first != null && givesOnlyWholeRows(first));
-        return isWhole && view.follows(Edition.NINTH)
-                ? Optional.of(new Change.RowsWhole(stream.streamId()))
-                : Optional.empty();
+        if (isWhole) {
+            return Optional.of(new Change.RowsWhole(stream.streamId()));
+        }
+        List<Leans> inputs = IntStream.range(0, stream.lives().length)
+                .mapToObj(input -> leansOf(stream, input))
+                .toList();
+        return Optional.of(new Change.RowsLean(stream.streamId(), Leans.of(stream.plan(), inputs)));
+    }
+
+    private Leans leansOf(DerivedStream stream, int input) {
+        QueryInfo query = stream.input(input, view.catalog());
+        if (query == null || query.registration().takesOver()) {
+            // The definition that it replaces gives the first windows.
+            return Leans.UNKNOWN;
+        }
+        WindowGrid grid =
+                WindowGrid.of(stream.plan().inputs().get(input).cadence().asRead());
+        if (grid.lastPartialEnd(query.completeFrom())
+                < view.derived().state(stream.streamId()).place().through()) {
+            return Leans.EXACT;
+        }
+        Leans read = view.derived().givesWholeRowsTo(query, view.catalog())
+                ? Leans.EXACT
+                : view.derived().leansOf(query.registration().streamId());
+        return read == null ? Leans.UNKNOWN : read.through(query.registration().wholePlan());
     }
 
     private boolean givesOnlyWholeRows(QueryInfo query) {
