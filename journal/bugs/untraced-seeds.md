@@ -38,3 +38,5 @@ At fc9bb36c, 149 of the 150 seeds from 1700000 on pass, and none fails `Stacked`
 | 3610055 | `Converges` | It fails as above, with forks up to 58 s behind. It was traced no further, and takes minutes to run, so it has no test of its own |
 
 At c709f5b6, seed 1523 without the allowance `NO_KEPT_VALUES` failed `Accounted`: a node had 78,680 bytes for ingest, whose share is 22,764. It took another course a few commits later, and was not traced.
+
+At 6b10d3db, 59 of 60 new seeds pass. Seed 7000024 fails `Prompt`, and was not traced.

@@ -1,0 +1,25 @@
+# A quicker check
+
+The check took 24 minutes on 32 cores. It compiled with lint, then tested on 8 JVMs for the simulator, then ran each marked test, and then the faults.
+
+**What it costs.** Beside other load, the simulator's, the engine's and the cluster's tests took 205 minutes of CPU, and those of `cli` 80. `SimulationTest` alone took over 25. So order and packing decide the time, and ten minutes need nearly every core all the time.
+
+| Change | Why |
+|---|---|
+| Lint compiles a copy, beside the tests | It took 2 minutes before any test began |
+| The simulator has 20 JVMs and the parallel collector, and all of `SimulationTest`'s cases run at once | That class was the longest by far, and began at a random place |
+| The longest classes go first, from `.ci/seconds.txt` | Surefire's `balanced` order puts classes that it does not know first, so the check lists every class |
+| Simulated tests run at the idle priority, on three quarters of the cores | Real processes always have cores, and the last parts need not wait for the simulator |
+| Marked tests run with their modules, except those of `server` and `cli` | Those load real nodes, and would disturb the others |
+
+No change was timed alone.
+
+**A hole.** `-Donly=connectors` looked for a package of that name, and the package is `connector`. So that module's 17 test classes had been passed over, and the part counted as passed. They passed when run. A whole check now fails if any test class did not run.
+
+**What failed.**
+
+- `FullHeapTest`'s cases were run at once, each in its own JVM. Under load three passed their limit of 300 s, so they run in turn again.
+- The idle priority starves the simulated tests if other work fills the machine: one class ended in 15 minutes. The check needs a machine of its own.
+- At a load of about 200, two cases of `KafkaOutTest` failed when Kafka timed out a transaction, and one of `CrowdTest` passed its bound on delay. They still assume a machine that is not starved.
+
+**Not done.** Scenes that assume a quick machine have not moved to the simulator, and regressions that depend on a seed have no scenes of their own.
