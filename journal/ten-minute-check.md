@@ -9,7 +9,7 @@ The check took 24 minutes on 32 cores. It compiled with lint, then tested on 8 J
 | Lint compiles a copy, beside the tests | It took 2 minutes before any test began |
 | The simulator has 20 JVMs and the parallel collector, and all of `SimulationTest`'s cases run at once | That class was the longest by far, and began at a random place |
 | The longest classes go first, from `.ci/seconds.txt` | Surefire's `balanced` order puts classes that it does not know first, so the check lists every class |
-| Simulated tests run at the idle priority, on three quarters of the cores | Real processes always have cores, and the last parts need not wait for the simulator |
+| Simulated tests run at the idle priority, on three quarters of the cores until the real ones have ended | Real processes always have cores, and the last parts need not wait for the simulator |
 | Marked tests run with their modules, except those of `server` and `cli` | Those load real nodes, and would disturb the others |
 
 No change was timed alone.
@@ -20,6 +20,8 @@ No change was timed alone.
 
 - `FullHeapTest`'s cases were run at once, each in its own JVM. Under load three passed their limit of 300 s, so they run in turn again.
 - The idle priority starves the simulated tests if other work fills the machine: one class ended in 15 minutes. The check needs a machine of its own.
-- At a load of about 200, two cases of `KafkaOutTest` failed when Kafka timed out a transaction, and one of `CrowdTest` passed its bound on delay. They still assume a machine that is not starved.
+- Two cases of `KafkaOutTest` failed in two runs of three. The first guess, that load had timed out a transaction, was wrong: the tests fence the writer on purpose. They read the topic after the connector has rightly exited,
+  and if the first poll of 50 ms came back empty, the wait demanded that every connector be alive. It now passes over one whose exit the test has already checked.
+- At a load of about 190, one case of `CrowdTest` passed its bound on delay. It still assumes a machine that is not starved.
 
 **Not done.** Scenes that assume a quick machine have not moved to the simulator, and regressions that depend on a seed have no scenes of their own.

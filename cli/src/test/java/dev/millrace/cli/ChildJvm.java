@@ -14,6 +14,7 @@ final class ChildJvm implements AutoCloseable {
     private final Path log;
     private final List<String> command = new ArrayList<>();
     private Process process;
+    private boolean exitedAsExpected;
 
     ChildJvm(Path log, String mainClass, String... arguments) {
         this(log, List.of(), mainClass, arguments);
@@ -31,6 +32,7 @@ final class ChildJvm implements AutoCloseable {
     }
 
     void start() {
+        exitedAsExpected = false;
         try {
             process = new ProcessBuilder(command)
                     .redirectErrorStream(true)
@@ -60,6 +62,13 @@ final class ChildJvm implements AutoCloseable {
     void assertExits(int code, String text) throws InterruptedException {
         assertThat(process.waitFor()).as(output()).isEqualTo(code);
         assertThat(output()).contains(text);
+        exitedAsExpected = true;
+    }
+
+    void assertNoUnexpectedExit() {
+        if (!exitedAsExpected) {
+            assertAlive();
+        }
     }
 
     void assertAlive() {

@@ -162,7 +162,7 @@ abstract class KafkaFixture {
 
     void await(BooleanSupplier condition) {
         while (!condition.getAsBoolean()) {
-            connectors.forEach(ChildJvm::assertAlive);
+            connectors.forEach(ChildJvm::assertNoUnexpectedExit);
             broker.process.assertAlive();
             try {
                 Thread.sleep(10);

@@ -111,7 +111,7 @@ abstract class MqttFixture {
 
     void await(BooleanSupplier condition) {
         while (!condition.getAsBoolean()) {
-            connectors.forEach(ChildJvm::assertAlive);
+            connectors.forEach(ChildJvm::assertNoUnexpectedExit);
             KafkaFixture.pause(10);
         }
     }
