@@ -535,8 +535,7 @@ class LostEndTest {
         List<ResultLine.Lost> all = losses();
 
         assertThat(all).anyMatch(lost -> lost.from() <= cursor && cursor < lost.to());
-        // An alarm passes over windows that began before it did.
-        assertThat(scene.windows()).hasSize(definition.contains("ALARM") || definition.contains("WHERE") ? 0 : 1);
+        assertThat(scene.windows()).hasSize(definition.contains("WHERE") ? 0 : 1);
         for (long after : LongStream.concat(
                         LongStream.of(cursor), scene.windows().mapToLong(ResultLine.Window::end))
                 .toArray()) {
