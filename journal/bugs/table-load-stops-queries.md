@@ -16,6 +16,10 @@ From level 9 the leader asks it too, for each node that is up, since the entry n
 | Count only the rows | A table grows by a half or a fifth at once. In the test, one such step took 9% of the heap |
 | Answer 429 from the leader | The entry node would find room, so the producer would try for ever |
 
+**The first rule froze small tables.** At 95300164, seed 2000009 never ended: greedy queries had filled the windows' room, so an update of one row in a table of a few rows was refused for good.
+Tables of up to a sixteenth of the state are now never refused for the windows' sake. With its spare rows that is under the tenth that lies between where windows are stopped and the end of the state.
+Larger tables can still be closed to loads by large queries, even to updates that add no key, since nothing knows beforehand which rows are new. Statements still change them.
+
 **What is left.** It goes by what windows use at the time. A long tumbling window that is nearly empty during the load may outgrow the smaller room later, and is then stopped as for any growth.
 
 **Cost.** The growth is allowed for even if the table has spare rows, so a load may be refused that would have fitted.

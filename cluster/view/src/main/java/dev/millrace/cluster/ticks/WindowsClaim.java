@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * @param roomBytes what the catalog and the tables leave for windows
  */
 public record WindowsClaim(long windowsBytes, long roomBytes, long catalogBytes, long tablesBytes) {
+    /** Tables of up to this part of the state can always change, so that no greedy query freezes them. */
+    private static final int SMALL_TABLES_PART = 16;
+
     public static WindowsClaim of(MemoryAccount memory) {
         return new WindowsClaim(
                 memory.share(MemoryUse.WINDOWS).usedBytes(),
@@ -26,7 +29,8 @@ public record WindowsClaim(long windowsBytes, long roomBytes, long catalogBytes,
     public @Nullable MillraceException refusalOf(long grownBytes) {
         long keptBytes = windowsBytes + windowsBytes / 4;
         long stateBytes = roomBytes + catalogBytes + tablesBytes;
-        if (keptBytes <= stateBytes / 2
+        if (grownBytes <= stateBytes / SMALL_TABLES_PART
+                || keptBytes <= stateBytes / 2
                 || keptBytes + catalogBytes + grownBytes + Table.mostSpareBytes(grownBytes) <= stateBytes) {
             return null;
         }
