@@ -41,6 +41,7 @@
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <test.minutes>10</test.minutes>
     <antlr.version>4.13.2</antlr.version>
     <jackson.version>2.23.0</jackson.version>
     <jline.version>4.6.0</jline.version>
@@ -389,7 +390,7 @@
             </systemPropertyVariables>
             <!-- A test that passes its limit is interrupted. One that ignores that ends with its JVM. -->
             <properties>
-              <configurationParameters>junit.jupiter.execution.timeout.default = 10 m</configurationParameters>
+              <configurationParameters>junit.jupiter.execution.timeout.default = ${test.minutes} m</configurationParameters>
             </properties>
             <forkedProcessTimeoutInSeconds>3600</forkedProcessTimeoutInSeconds>
           </configuration>

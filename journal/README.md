@@ -162,3 +162,4 @@ Each file records one design decision: the problem, what was tried and measured,
 - [where-the-time-goes](where-the-time-goes.md): Where the storm's time goes on 300 machines, and which ones are last
 - [cost-of-the-fixes-0.6.0](cost-of-the-fixes-0.6.0.md): The storm with and without the fixes of 0.6.0
 - [ten-minute-check](ten-minute-check.md): The order and priorities of `./check`
+- [changed-tests-0.6.0-unreviewed](changed-tests-0.6.0-unreviewed.md): Changed tests that still need an independent verdict

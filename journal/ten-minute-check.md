@@ -7,12 +7,13 @@ The check took 24 minutes on 32 cores. It compiled with lint, then tested on 8 J
 | Change | Why |
 |---|---|
 | Lint compiles a copy, beside the tests | It took 2 minutes before any test began |
-| The simulator has 20 JVMs and the parallel collector, and all of `SimulationTest`'s cases run at once | That class was the longest by far, and began at a random place |
+| The simulator has 20 JVMs and the parallel collector, and any of `SimulationTest`'s cases run side by side | That class was the longest by far, and began at a random place |
 | The longest classes go first, from `.ci/seconds.txt` | Surefire's `balanced` order puts classes that it does not know first, so the check lists every class |
 | Simulated tests run at the idle priority, on three quarters of the cores until the real ones have ended | Real processes always have cores, and the last parts need not wait for the simulator |
 | Marked tests run with their modules, except those of `server` and `cli` | Those load real nodes, and would disturb the others |
 
-No change was timed alone.
+No change was timed alone. Together, at 95300164, they gave 15 minutes, with 377 minutes of CPU. That is 12 minutes of all 32 cores, so ten minutes need less work and not a better order.
+In that run a case of `SimulationTest` took 557 s of its 600, mostly waiting for a core. So each JVM now runs fewer cases at once, and a test at the idle priority has 20 minutes before it counts as hung.
 
 **A hole.** `-Donly=connectors` looked for a package of that name, and the package is `connector`. So that module's 17 test classes had been passed over, and the part counted as passed. They passed when run. A whole check now fails if any test class did not run.
 
