@@ -56,7 +56,7 @@ public final class Controllers implements Control {
         this.clock = clock;
         this.messenger = messenger;
         view = state.view();
-        reports = new Reports(clock);
+        reports = new Reports(clock, view);
         progress = new Progress(clock, messenger, view, state.producerProgress());
         holdMemory = new HoldMemory(view, reports, state::sourceWaitOf);
         backups = new Backups(clock);

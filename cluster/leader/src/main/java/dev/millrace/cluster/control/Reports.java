@@ -22,18 +22,23 @@ import org.jspecify.annotations.Nullable;
 
 /** The newest report from each node, as the leader has them. */
 public final class Reports implements Evidence {
+    /** The expected delay of a node that is down or has yet to become ready. No warm node's is as long. */
+    public static final long COLD_MS = 60_000;
+
     /** The map is never iterated. */
     private record Received(NodeReport report, long atMs, Map<ShardId, NodeReport.ShardProgress> shards) {}
 
     private record Hunger(long fedPercent, long untilMs) {}
 
     private final Clock clock;
+    private final ClusterView view;
     private final Map<String, Received> byAddress = new HashMap<>();
     private final Map<String, Hunger> hungers = new HashMap<>();
     private long listeningSinceMs;
 
-    Reports(Clock clock) {
+    Reports(Clock clock, ClusterView view) {
         this.clock = clock;
+        this.view = view;
     }
 
     /** A new leader has heard nothing yet, and must not take that for silence. */
@@ -98,6 +103,22 @@ public final class Reports implements Evidence {
     public long backlogMsOf(Member member) {
         NodeReport report = of(member);
         return report == null ? 0 : report.health().backlogMs();
+    }
+
+    /**
+     * How much longer work would take on the member than on an idle machine: its own slowness, its backlog, and the time by which its report
+     * is overdue. Every choice of a node that the leader makes goes by this.
+     */
+    public long expectedDelayMs(Member member) {
+        NodeReport report = of(member);
+        if (!member.up()
+                || view.returning().contains(member.id())
+                || (report != null && !report.health().ready())) {
+            return COLD_MS;
+        }
+        NodeReport.Health health = report == null ? NodeReport.Health.UNKNOWN : report.health();
+        long overdueMs = silenceMs(member.address()) - 2 * view.topology().usualReportPeriodMs();
+        return Math.min(COLD_MS - 1, health.slownessMs() + health.backlogMs() + Math.max(0, overdueMs));
     }
 
     /** The newest from the member's current start, even if it came before this node was leading. */
