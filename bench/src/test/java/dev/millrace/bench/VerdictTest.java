@@ -37,6 +37,7 @@ class VerdictTest {
         "storm, true",
         "healthy, true",
         "slow-subscribers, true",
+        "stolen-time, true",
         "slow-nodes, false",
         "pausing-nodes, false",
         "overload, false"

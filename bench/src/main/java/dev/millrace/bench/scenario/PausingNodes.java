@@ -4,14 +4,11 @@ import dev.millrace.bench.LoadClock;
 import dev.millrace.bench.Pausable;
 import java.net.URI;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 
 /** Every node stops for 20 to 100 ms, every 1 to 5 s, as it might for a collector or a noisy neighbour. */
 final class PausingNodes extends OneCoreNodes {
-    private record Switch(long atMs, String node, boolean stop) {}
-
     PausingNodes() {
         super("pausing-nodes", 3_000_000, 40);
     }
@@ -24,22 +21,13 @@ final class PausingNodes extends OneCoreNodes {
     @Override
     public void hinder(Pausable nodes, long fromMs, long untilMs, LoadClock clock) throws InterruptedException {
         Random random = new Random(clock.startedAt());
-        List<Switch> switches = new ArrayList<>();
+        List<Stop> stops = new ArrayList<>();
         for (URI url : nodes.urls()) {
             long atMs = fromMs + random.nextInt(3000);
             for (; atMs < untilMs; atMs += random.nextInt(1000, 5001)) {
-                switches.add(new Switch(atMs, url.getAuthority(), true));
-                switches.add(new Switch(atMs + random.nextInt(20, 101), url.getAuthority(), false));
+                stops.add(new Stop(url.getAuthority(), atMs, atMs + random.nextInt(20, 101)));
             }
         }
-        switches.sort(Comparator.comparingLong(Switch::atMs));
-        for (Switch next : switches) {
-            clock.sleepUntil(next.atMs());
-            if (next.stop()) {
-                nodes.pause(next.node());
-            } else {
-                nodes.resume(next.node());
-            }
-        }
+        Stop.carryOut(stops, nodes, clock);
     }
 }

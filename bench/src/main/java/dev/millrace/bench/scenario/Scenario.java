@@ -79,7 +79,7 @@ public interface Scenario {
         return 0;
     }
 
-    /** Whether it holds up nodes on purpose, so that results may rightly be marked. */
+    /** Whether it holds up nodes so badly that results may rightly be marked. */
     default boolean hinders() {
         return false;
     }
@@ -101,6 +101,7 @@ public interface Scenario {
                 new Shifting(),
                 new SlowNodes(),
                 new PausingNodes(),
+                new StolenTime(),
                 new Cascade(),
                 new Whale(),
                 new Overload(),

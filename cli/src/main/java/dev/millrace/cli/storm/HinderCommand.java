@@ -23,7 +23,11 @@ import picocli.CommandLine.Option;
             "    --address a:7400 --pid 4242 --from 1801384200 --seconds 60"
         })
 final class HinderCommand implements Callable<Integer> {
-    @Option(names = "--scenario", required = true, paramLabel = "NAME", description = "slow-nodes or pausing-nodes.")
+    @Option(
+            names = "--scenario",
+            required = true,
+            paramLabel = "NAME",
+            description = "slow-nodes, pausing-nodes or stolen-time.")
     private String scenarioName = "";
 
     @Option(names = "--urls", required = true, paramLabel = "URL", split = ",", description = "As the drivers have it.")
