@@ -4,8 +4,10 @@ import com.sun.management.OperatingSystemMXBean;
 import dev.millrace.cluster.runtime.Clock;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.nio.file.Path;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 public final class SystemClock implements Clock {
     /** Looking it up costs more than reading it, and loading it is left until it is needed. */
@@ -13,6 +15,9 @@ public final class SystemClock implements Clock {
         static final ThreadMXBean BEAN = ManagementFactory.getThreadMXBean();
         static final OperatingSystemMXBean PROCESS = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     }
+
+    /** It reads files, so it too is left until it is needed. */
+    private @Nullable SharedCores sharedCores;
 
     @Override
     public long wallMs() {
@@ -27,6 +32,14 @@ public final class SystemClock implements Clock {
     @Override
     public long cpuMs() {
         return TimeUnit.NANOSECONDS.toMillis(Threads.PROCESS.getProcessCpuTime());
+    }
+
+    @Override
+    public synchronized double sharedCoresBusy() {
+        if (sharedCores == null) {
+            sharedCores = new SharedCores(Path.of("/proc"), Runtime.getRuntime().availableProcessors());
+        }
+        return sharedCores.busyShare();
     }
 
     @Override

@@ -60,6 +60,11 @@ final class CostlySteps implements Executor, Clock {
         return plain.clock().steadyNanos();
     }
 
+    @Override
+    public long cpuMs() {
+        return plain.clock().cpuMs();
+    }
+
     /** A costly task that times itself is shown what it was billed beforehand. */
     @Override
     public long threadCpuNanos() {

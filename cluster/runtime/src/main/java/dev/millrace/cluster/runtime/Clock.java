@@ -15,6 +15,11 @@ public interface Clock {
         return 0;
     }
 
+    /** How much of the cores that this process shares with others was in use since the last call, from 0 to 1. Only {@link Headway} asks. */
+    default double sharedCoresBusy() {
+        return 0;
+    }
+
     /** The CPU time that the calling thread has used. Where that is not known, it is all the time that has passed. */
     default long threadCpuNanos() {
         return steadyNanos();

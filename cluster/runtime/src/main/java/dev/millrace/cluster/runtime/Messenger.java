@@ -64,6 +64,7 @@ public final class Messenger {
     private final Map<String, Long> heardAtMs = new HashMap<>();
     private final Map<String, Long> turnedAwayAtMs = new HashMap<>();
     private final PeerHealth health;
+    private final Headway headway;
     private long lastCallId;
     private long framesSent;
     private long clusterId;
@@ -75,6 +76,7 @@ public final class Messenger {
     public Messenger(Environment environment) {
         this.environment = environment;
         health = new PeerHealth(environment.clock(), this::probeForHealth);
+        headway = new Headway(environment.clock(), environment.cpuCount());
         // A reply meant for this node's previous start must not match a new call.
         lastCallId = environment.random().nextLong(1L << 62);
         environment.network().listen(this::onFrame);
@@ -92,6 +94,10 @@ public final class Messenger {
 
     public PeerHealth health() {
         return health;
+    }
+
+    public Headway headway() {
+        return headway;
     }
 
     public void joinCluster(long id) {
