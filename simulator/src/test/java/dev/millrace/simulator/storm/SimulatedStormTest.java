@@ -61,6 +61,16 @@ class SimulatedStormTest {
     }
 
     @Test
+    void noisyHostsRaiseTheDelayReplayExactlyAndChangeNoAnswer() throws IOException {
+        Hardware noisy = new Hardware(5, 5, 1, 1024, 1, 1000, 1000, 500, 1000, 0, 0, true);
+        StormOutcome first = run(noisy);
+
+        assertThat(worstMs(first.report())).isGreaterThan(worstMs(run(USUAL).report()));
+        assertThat(first.report().wrong() + first.report().missing()).isZero();
+        assertThat(run(noisy).fingerprint()).isEqualTo(first.fingerprint());
+    }
+
+    @Test
     void slowerCoresOrANarrowerLinkRaiseTheDelayAndChangeNoAnswer() throws IOException {
         Report usual = run(USUAL).report();
         Report slow = run(hardware(8, 1000)).report();
@@ -125,7 +135,7 @@ class SimulatedStormTest {
 
     @Test
     void manySmallProducersOfOneTagFillNoNode() throws IOException {
-        Hardware hardware = new Hardware(8, 8, 1, 1024, 2, 1000, 1000, 500, 1000, 0, 0);
+        Hardware hardware = new Hardware(8, 8, 1, 1024, 2, 1000, 1000, 500, 1000, 0, 0, false);
 
         StormOutcome outcome =
                 run(hardware, new Load(500_000, 4000, 1000, 0, 0, 1000, 20, 100, true), List.of(), line -> line);
@@ -165,7 +175,7 @@ class SimulatedStormTest {
     }
 
     private static Hardware hardware(double cpuSlowdown, double linkMbS) {
-        return new Hardware(5, 5, 1, 1024, cpuSlowdown, 1000, linkMbS, 500, 1000, 0, 0);
+        return new Hardware(5, 5, 1, 1024, cpuSlowdown, 1000, linkMbS, 500, 1000, 0, 0, false);
     }
 
     private static boolean hasRefusals(StormOutcome outcome) {
