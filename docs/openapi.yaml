@@ -329,6 +329,15 @@ paths:
         "200": {description: Prometheus's text format, content: {text/plain: {}}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/slowest:
+    get:
+      operationId: slowest
+      summary: Give this node's slowest work of each kind in each of the last 180 seconds, with its hops
+      x-roles: [read]
+      responses:
+        "200": {description: '{"trails": [{"second", "kind", "ms", "hops": [{"name", "ms", "peer"}]}]}', content: {application/json: {}}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/health:
     get:
       operationId: health

@@ -6,6 +6,7 @@ import dev.millrace.bench.measure.NodeAccount;
 import dev.millrace.bench.measure.Percentiles;
 import dev.millrace.bench.measure.Phase;
 import dev.millrace.bench.measure.ProcessMeter;
+import dev.millrace.bench.measure.SlowSecond;
 import dev.millrace.bench.reference.Hold;
 import java.util.List;
 import java.util.Map;
@@ -31,4 +32,5 @@ public record Drive(
         List<Disruption> disruptions,
         Map<String, FleetMeter.Usage> fleet,
         List<Hold> holds,
-        Map<Phase, NodeAccount> accounts) {}
+        Map<Phase, NodeAccount> accounts,
+        List<SlowSecond> slowSeconds) {}

@@ -10,6 +10,7 @@ import dev.millrace.bench.measure.FleetMeter;
 import dev.millrace.bench.measure.Percentiles;
 import dev.millrace.bench.measure.Phase;
 import dev.millrace.bench.measure.ProcessMeter;
+import dev.millrace.bench.measure.SlowSecond;
 import dev.millrace.bench.measure.StageAges;
 import dev.millrace.bench.workload.Load;
 import java.io.UncheckedIOException;
@@ -57,7 +58,11 @@ public record Report(
         long heldRate,
         Map<String, Long> marks,
         Map<Phase, Map<String, Double>> coresByCause,
-        Map<Phase, Map<String, Map<String, StageAges.Age>>> delayByStage) {
+        Map<Phase, Map<String, Map<String, StageAges.Age>>> delayByStage,
+        List<Second> slowSeconds) {
+
+    /** One second of the load, and {@link SlowSecond what it waited for}. */
+    public record Second(long second, long p99, long slowestAck, Map<String, SlowSecond.Wait> waits) {}
 
     /** The settings, as given or defaulted. */
     public record Run(

@@ -8,6 +8,7 @@ import dev.millrace.bench.measure.LaneDelays;
 import dev.millrace.bench.measure.Percentiles;
 import dev.millrace.bench.measure.Phase;
 import dev.millrace.bench.measure.StageAges;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A report, for people. */
 public final class ReportText {
+    private static final int SLOWEST_SECONDS_SHOWN = 3;
+
     private final StringBuilder text = new StringBuilder();
 
     private ReportText() {}
@@ -28,6 +31,7 @@ public final class ReportText {
         out.causes(report.coresByCause());
         out.faults(report.faults());
         out.fleet(report.fleet());
+        out.slowestSeconds(report);
         out.totals(report);
         report.failures().forEach(failure -> out.line("  %s", failure));
         return out.text.toString();
@@ -118,6 +122,21 @@ public final class ReportText {
                 use.messagesPerSecond().most(),
                 use.peers().mean(),
                 use.peers().most()));
+    }
+
+    private void slowestSeconds(Report report) {
+        for (Phase phase : Phase.values()) {
+            report.slowSeconds().stream()
+                    .filter(second -> (second.second() < report.run().warmup()) == (phase == Phase.CALM))
+                    .sorted(Comparator.comparingLong(Report.Second::p99).reversed())
+                    .limit(SLOWEST_SECONDS_SHOWN)
+                    .forEach(second -> {
+                        line(
+                                "%nSecond %d, in the %s: p99 %s ms, slowest ack %s",
+                                second.second(), phase.label(), ms(second.p99()), ms(second.slowestAck()));
+                        second.waits().values().forEach(wait -> line("  %s", wait.describe()));
+                    });
+        }
     }
 
     private void totals(Report report) {

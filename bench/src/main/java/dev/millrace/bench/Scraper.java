@@ -2,6 +2,7 @@ package dev.millrace.bench;
 
 import dev.millrace.bench.measure.Phase;
 import dev.millrace.bench.measure.Scrape;
+import dev.millrace.bench.measure.SlowSecond;
 import dev.millrace.bench.workload.Load;
 import dev.millrace.client.ClientOptions;
 import dev.millrace.client.MillraceClient;
@@ -9,12 +10,15 @@ import dev.millrace.records.MillraceException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Reads every node's metrics at the edges of each phase. A node that does not answer is left out. Safe for any number of threads. */
 final class Scraper {
@@ -66,10 +70,21 @@ final class Scraper {
         return grown;
     }
 
+    /** Call it once the load is over. */
+    List<SlowSecond> slowSeconds(Load load, LoadClock clock) throws InterruptedException {
+        Map<String, String> pages = new HashMap<>();
+        readAll("/v1/slowest", page -> page).forEach((url, page) -> pages.put(url.getAuthority(), page));
+        return SlowSecond.of(pages, clock.startedAt(), load.stormEndMs());
+    }
+
     private Map<URI, Scrape> readAll() throws InterruptedException {
-        Map<URI, Scrape> pages = new ConcurrentHashMap<>();
+        return readAll("/metrics", page -> Scrape.parse(System.nanoTime() / 1e9, page));
+    }
+
+    private <T> Map<URI, T> readAll(String path, Function<String, T> parse) throws InterruptedException {
+        Map<URI, T> pages = new ConcurrentHashMap<>();
         List<Callable<Object>> reads = cluster.urls().stream()
-                .map(url -> Executors.callable(() -> read(url, pages)))
+                .map(url -> Executors.callable(() -> read(url, path, page -> pages.put(url, parse.apply(page)))))
                 .toList();
         ExecutorService threads = Executors.newFixedThreadPool(AT_ONCE);
         try {
@@ -80,11 +95,10 @@ final class Scraper {
         return pages;
     }
 
-    private void read(URI url, Map<URI, Scrape> into) {
+    private void read(URI url, String path, Consumer<String> take) {
         ClientOptions options = cluster.clientOptions().withThreads(1).withTimeout(PATIENCE);
         try (MillraceClient node = MillraceClient.connect(List.of(url), options)) {
-            String page = node.get("/metrics");
-            into.put(url, Scrape.parse(System.nanoTime() / 1e9, page));
+            take.accept(node.get(path));
         } catch (MillraceException e) {
             // A fault run has stopped it, or it is too busy. The verdict does not depend on this.
         }

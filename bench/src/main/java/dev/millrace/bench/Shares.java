@@ -177,7 +177,8 @@ public final class Shares {
                 List.of(),
                 first.fleet(),
                 first.holds(),
-                first.accounts());
+                first.accounts(),
+                first.slowSeconds());
     }
 
     private static Percentiles worst(Stream<Percentiles> spreads) {

@@ -17,6 +17,7 @@ import dev.millrace.bench.measure.NodeAccount;
 import dev.millrace.bench.measure.NodeSamples;
 import dev.millrace.bench.measure.Phase;
 import dev.millrace.bench.measure.ProcessMeter;
+import dev.millrace.bench.measure.SlowSecond;
 import dev.millrace.bench.reference.Hold;
 import dev.millrace.bench.subject.Subject;
 import dev.millrace.bench.workload.Load;
@@ -136,6 +137,7 @@ public final class StormRun {
         long horizon;
         Optional<String> failure;
         List<Hold> holds = List.of();
+        List<SlowSecond> slowSeconds = List.of();
         try (client;
                 producers;
                 stall;
@@ -153,6 +155,7 @@ public final class StormRun {
             if (failure.isEmpty() && share.definesQueries()) {
                 Thread.sleep(share.isAlone() ? 0 : Shares.LINGER_MS);
                 holds = readHolds();
+                slowSeconds = scraper.slowSeconds(settings.load(), clock);
                 standing.drop();
                 late.drop();
             }
@@ -174,7 +177,8 @@ public final class StormRun {
                 disruptions,
                 fleetMeter.usage(),
                 holds,
-                Map.of(Phase.CALM, accountOf(Phase.CALM), Phase.STORM, accountOf(Phase.STORM)));
+                Map.of(Phase.CALM, accountOf(Phase.CALM), Phase.STORM, accountOf(Phase.STORM)),
+                slowSeconds);
     }
 
     private NodeAccount accountOf(Phase phase) {

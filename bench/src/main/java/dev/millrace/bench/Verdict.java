@@ -11,6 +11,7 @@ import dev.millrace.bench.measure.NodeAccount;
 import dev.millrace.bench.measure.NodeSamples;
 import dev.millrace.bench.measure.Percentiles;
 import dev.millrace.bench.measure.Phase;
+import dev.millrace.bench.measure.SlowSecond;
 import dev.millrace.bench.measure.StageAges;
 import dev.millrace.bench.scenario.Measured;
 import dev.millrace.bench.subject.Subject;
@@ -101,7 +102,17 @@ public record Verdict(Settings settings, Workload workload, Ledger ledger, Drive
                 measured.heldRate(),
                 ledger.marks().summary().byKind(),
                 byPhase((phase, account) -> account.cores()),
-                byPhase((phase, account) -> stagesByLane(delays.lanes(phase), account)));
+                byPhase((phase, account) -> stagesByLane(delays.lanes(phase), account)),
+                drive.slowSeconds().stream().map(slow -> secondOf(slow, delays)).toList());
+    }
+
+    private static Report.Second secondOf(SlowSecond slow, Delays delays) {
+        long inStorm = delays.secondOf(1000 * slow.second());
+        return new Report.Second(
+                slow.second(),
+                delays.ofSeconds(inStorm, 1).p99(),
+                delays.ackSeconds().of(inStorm, 1).max(),
+                slow.waits());
     }
 
     private Report.Driver driver(long checkMs) {

@@ -110,6 +110,7 @@ class VerdictTest {
                 List.of(),
                 Map.of(),
                 List.of(),
-                Map.of(Phase.STORM, account));
+                Map.of(Phase.STORM, account),
+                List.of());
     }
 }

@@ -1,5 +1,6 @@
 package dev.millrace.server.http;
 
+import dev.millrace.cluster.runtime.Slowest;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.records.Consent;
 import dev.millrace.records.ErrorCode;
@@ -8,6 +9,7 @@ import dev.millrace.records.MillraceException;
 import dev.millrace.records.wire.Bytes;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.util.AsciiString;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -30,6 +32,8 @@ final class NodeEndpoints {
 
     record InitReply(boolean founded) {}
 
+    record SlowestReply(List<Slowest.Trail> trails) {}
+
     private NodeEndpoints() {}
 
     static Call status(Request request) {
@@ -41,6 +45,12 @@ final class NodeEndpoints {
                 .vitals()
                 .thenApplyAsync(vitals -> MetricsPage.of(vitals, request.site()), MetricsPage.WRITER)
                 .whenCompleteAsync((page, failure) -> {}, request.thread()));
+    }
+
+    static Call slowest(Request request) {
+        return Call.withoutBody(() -> request.reply(
+                request.node().vitals(),
+                vitals -> new SlowestReply(vitals.timings().slowest().trails())));
     }
 
     /** Any answer will do: it shows that the node's loop is turning. */

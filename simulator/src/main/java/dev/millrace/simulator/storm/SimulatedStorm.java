@@ -184,7 +184,8 @@ final class SimulatedStorm {
                 striker.disruptions(),
                 fleet.usage(),
                 List.of(),
-                Map.of());
+                Map.of(),
+                List.of());
         Report report = Verdict.of(settings, subject.workload(), subject, ledger, drive, new NodeSamples());
         return new StormOutcome(report, plan.hardware(), meter.seconds(), meter.busiestInStorm(), world.fingerprint());
     }

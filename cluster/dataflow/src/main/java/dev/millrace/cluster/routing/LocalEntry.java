@@ -8,6 +8,7 @@ import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.FadingSum;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.PeerHealth;
+import dev.millrace.cluster.runtime.Slowest;
 import dev.millrace.cluster.tables.TableHost;
 import dev.millrace.records.Ack;
 import dev.millrace.records.MillraceException;
@@ -30,6 +31,7 @@ public final class LocalEntry {
     private final double extraRequestCpuMs;
     private final Clock clock;
     private final Loop loop;
+    private final Slowest slowest;
     private final Admission admission;
     private final TableHost tables;
     private final Log log;
@@ -43,6 +45,7 @@ public final class LocalEntry {
         extraRequestCpuMs = environment.cpuCount() == 1 ? ONE_CORE_REQUEST_CPU_MS : 0;
         clock = environment.clock();
         loop = environment.loop();
+        slowest = environment.timings().slowest();
         this.admission = admission;
         this.tables = tables;
         this.log = log;
@@ -97,12 +100,17 @@ public final class LocalEntry {
         }
         ProducerNumber number = request.number();
         int bodyBytes = request.body().length();
+        long cameAtMs = clock.steadyMs();
         admission.admit(
                 number == null ? "" : number.producerId(),
                 priority,
                 bodyBytes,
                 request.client().prefersToWait(),
                 pass -> {
+                    long waitedMs = clock.steadyMs() - cameAtMs;
+                    if (waitedMs > 0) {
+                        slowest.note("credit", clock.wallMs() - waitedMs, waitedMs);
+                    }
                     loop.whenDone(reply, (ack, failure) -> {
                         if (failure == null) {
                             noteMix(bodyBytes, ack.accepted());

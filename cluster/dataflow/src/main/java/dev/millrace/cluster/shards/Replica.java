@@ -420,12 +420,16 @@ final class Replica {
         }
 
         private void noteClosed(ResultBlock block) {
-            if (block.windowCount() > 0
-                    && block.windowEnds()[0] > resultsThrough
-                    && view.topology()
-                            .primaryOf(shard)
-                            .equals(context.environment().address())) {
-                context.environment().timings().reach(Timings.Stage.CLOSED, shard.lane(), block.windowEnds()[0]);
+            if (block.windowCount() > 0 && block.windowEnds()[0] > resultsThrough) {
+                Timings timings = context.environment().timings();
+                if (!shard.isForked()) {
+                    timings.onClosed(shard.lane(), shard.partition(), block.windowEnds()[0]);
+                }
+                if (view.topology()
+                        .primaryOf(shard)
+                        .equals(context.environment().address())) {
+                    timings.reach(Timings.Stage.CLOSED, shard.lane(), block.windowEnds()[0]);
+                }
             }
         }
 

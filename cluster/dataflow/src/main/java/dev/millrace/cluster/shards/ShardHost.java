@@ -137,7 +137,7 @@ public final class ShardHost implements Ticks.Listener {
                 .map(Replica::run)
                 .filter(Objects::nonNull)
                 .forEach(ShardRun::onTableProgress));
-        messenger.on(LanePartial.class, (from, partial) -> offer(partial));
+        messenger.on(LanePartial.class, this::offer);
         messenger.answer(AskRaised.class, AskRaised.Reply.class, (from, request, reply) -> answer(request, reply));
     }
 
@@ -285,8 +285,8 @@ public final class ShardHost implements Ticks.Listener {
         }
     }
 
-    private void offer(LanePartial partial) {
-        environment.timings().reach(Timings.Stage.PARTIAL_ARRIVED, partial.lane(), partial.epochEnd());
+    private void offer(String from, LanePartial partial) {
+        environment.timings().reach(Timings.Stage.PARTIAL_ARRIVED, partial.lane(), partial.epochEnd(), from);
         for (ShardId shard : partial.shards()) {
             Replica replica = replicas.get(shard);
             if (replica != null) {

@@ -3,6 +3,7 @@ package dev.millrace.cluster.log;
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Loop;
+import dev.millrace.cluster.runtime.Slowest;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.ticks.Vouch;
 import dev.millrace.cluster.view.Member;
@@ -92,6 +93,7 @@ public final class HoldUps {
     private final TimedProducers producers;
     private final UnmarkedWaits unmarked;
     private final OwnPauses pauses;
+    private final Slowest slowest;
 
     /** Oldest first. One that is answered out of turn leaves once it is first, or at the next check. */
     private final Deque<Unanswered> unanswered = new ArrayDeque<>();
@@ -121,6 +123,7 @@ public final class HoldUps {
         this.ticks = ticks;
         producers = new TimedProducers(clock, ticks.view(), this::announce);
         pauses = new OwnPauses(clock);
+        slowest = environment.timings().slowest();
         unmarked = new UnmarkedWaits(clock, ticks);
         checkedAtMs = promptAtMs = clock.steadyMs();
         loop.every(CHECK_GAP_MS, this::check);
@@ -319,7 +322,9 @@ public final class HoldUps {
             }
         }
         promptAtMs = isPromptSince(checkedAtMs, nowMs) ? nowMs : promptAtMs;
-        pauses.onRunAfter(ticks.self() == null ? 0 : nowMs - checkedAtMs - CHECK_GAP_MS);
+        long pauseMs = ticks.self() == null ? 0 : nowMs - checkedAtMs - CHECK_GAP_MS;
+        pauses.onRunAfter(pauseMs);
+        slowest.note("pause", clock.wallMs() - pauseMs, pauseMs);
         checkedAtMs = nowMs;
         unanswered.removeIf(request -> request.isOver);
         overdueAt(nowMs)

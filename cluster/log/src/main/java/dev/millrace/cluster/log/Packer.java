@@ -5,6 +5,7 @@ import dev.millrace.cluster.log.batches.Copy;
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Loop;
+import dev.millrace.cluster.runtime.Slowest;
 import dev.millrace.cluster.ticks.Muster;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.BatchId;
@@ -51,8 +52,10 @@ final class Packer {
         final List<ParsedRequest> parcels = new ArrayList<>();
         int bytes;
         int rows;
+        final long openedAtMs;
 
-        OpenBatch(StreamInfo stream) {
+        OpenBatch(StreamInfo stream, long openedAtMs) {
+            this.openedAtMs = openedAtMs;
             this.stream = stream;
         }
 
@@ -86,6 +89,7 @@ final class Packer {
             List<ParsedRequest.Answer> answers,
             boolean followsOthers,
             Function<Submission.SyncedBatch, Submission> withStamps,
+            long openedAtMs,
             long closedAtMs) {
         void fail(MillraceException error) {
             answers.forEach(answer -> answer.fail(error));
@@ -96,6 +100,7 @@ final class Packer {
     private final Clock clock;
     private final Ticks ticks;
     private final Copier copier;
+    private final Slowest slowest;
     private final Int2ObjectMap<OpenBatch> openByStream = new Int2ObjectLinkedOpenHashMap<>();
     private final SubmissionOrder order = new SubmissionOrder();
     private long fullBytes = BATCH_BYTES;
@@ -110,6 +115,7 @@ final class Packer {
         this.clock = environment.clock();
         this.ticks = ticks;
         this.copier = copier;
+        this.slowest = environment.timings().slowest();
     }
 
     void setFullBytes(long bytes) {
@@ -134,7 +140,7 @@ final class Packer {
             if (batch != null) {
                 send(batch);
             }
-            batch = new OpenBatch(stream);
+            batch = new OpenBatch(stream, clock.steadyMs());
             openByStream.put(stream.id(), batch);
         }
         batch.add(parcel);
@@ -184,7 +190,14 @@ final class Packer {
             followsOthers |= followsAnother(parcel.request());
         }
         send(new ClosedBatch(
-                batch.stream, batch.joinRows(), requests, answers, followsOthers, stampsOf(batch), clock.steadyMs()));
+                batch.stream,
+                batch.joinRows(),
+                requests,
+                answers,
+                followsOthers,
+                stampsOf(batch),
+                batch.openedAtMs,
+                clock.steadyMs()));
     }
 
     private void send(ClosedBatch batch) {
@@ -202,16 +215,33 @@ final class Packer {
         copier.copy(
                 ticks.view().member(self.id()),
                 new Copy(id, streamId, batch.stream.retentionMs(), deadline, batch.rows),
-                durable -> slot.submit(() -> ticks.submit(
-                        batch.withStamps.apply(new Submission.SyncedBatch(
-                                new Submission.DurableBatch(
-                                        id, streamId, schemaVersion, durable.holders(), batch.requests, deadline),
-                                durable.syncedBy())),
-                        outcome -> settle(batch, deadline, outcome))),
+                durable -> {
+                    long copiedAtMs = clock.steadyMs();
+                    slot.submit(() -> ticks.submit(
+                            batch.withStamps.apply(new Submission.SyncedBatch(
+                                    new Submission.DurableBatch(
+                                            id, streamId, schemaVersion, durable.holders(), batch.requests, deadline),
+                                    durable.syncedBy())),
+                            outcome -> {
+                                noteTrail(batch, durable, copiedAtMs);
+                                settle(batch, deadline, outcome);
+                            }));
+                },
                 error -> {
                     slot.giveUp();
                     batch.fail(error);
                 });
+    }
+
+    private void noteTrail(ClosedBatch batch, Copier.Durable durable, long copiedAtMs) {
+        long tookMs = clock.steadyMs() - batch.openedAtMs;
+        slowest.note(
+                "batch",
+                clock.wallMs() - tookMs,
+                tookMs,
+                () -> List.of(
+                        new Slowest.Hop("packed", batch.closedAtMs - batch.openedAtMs),
+                        new Slowest.Hop("copied", copiedAtMs - batch.openedAtMs, durable.awaited())));
     }
 
     /** One that was prompt can have missed its deadline only because the log's time jumped, so it is sent again as a new batch. */

@@ -6,6 +6,8 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Where a node's time goes. It is for reporting, and decides nothing. Safe from any thread. */
 public final class Timings {
@@ -38,11 +40,21 @@ public final class Timings {
 
     public record QueueCounts(Queue queue, Histogram.Counts counts) {}
 
+    private record Passing(long epochEnd, Slowest.Hop hop) {
+        static final Passing NONE = new Passing(0, new Slowest.Hop("", 0));
+    }
+
     private static final List<Lane> LANES = List.of(Lane.values());
 
     private final Clock clock;
     private final Map<Stage, Map<Lane, Histogram>> stages = new EnumMap<>(Stage.class);
     private final Map<Queue, Histogram> queues = new EnumMap<>(Queue.class);
+    private final Slowest slowest = new Slowest();
+
+    /** Of the whole seconds that ended last. */
+    private volatile Passing lastTick = Passing.NONE;
+
+    private volatile Passing lastPartial = Passing.NONE;
 
     public Timings(Clock clock) {
         this.clock = clock;
@@ -57,8 +69,46 @@ public final class Timings {
     }
 
     public void reach(Stage stage, Lane lane, long epochEnd) {
+        reach(stage, lane, epochEnd, null);
+    }
+
+    /** {@code peer} is the node that this one was waiting for. */
+    public void reach(Stage stage, Lane lane, long epochEnd, @Nullable String peer) {
+        long ageMs = clock.wallMs() - epochEnd;
         Objects.requireNonNull(Objects.requireNonNull(stages.get(stage)).get(lane))
-                .add((clock.wallMs() - epochEnd) * 1000);
+                .add(ageMs * 1000);
+        if (lane == Lane.WHOLE_SECONDS && ageMs >= 0) {
+            switch (stage) {
+                case TICK -> lastTick = new Passing(epochEnd, new Slowest.Hop("tick", ageMs, peer));
+                case PARTIAL_ARRIVED ->
+                    lastPartial = new Passing(epochEnd, new Slowest.Hop("last partial", ageMs, peer));
+                case FOLDED -> slowest.note("folded", epochEnd, ageMs, () -> hopsOf(epochEnd, lastTick));
+                case WRITTEN -> slowest.note("written", epochEnd, ageMs);
+                case CLOSED, RELEASED, PUBLISHED -> {}
+            }
+        }
+    }
+
+    /** A replica on this node has its windows, whether or not it is the primary. */
+    public void onClosed(Lane lane, int partition, long epochEnd) {
+        if (lane == Lane.WHOLE_SECONDS) {
+            slowest.note(
+                    "shard " + partition,
+                    epochEnd,
+                    clock.wallMs() - epochEnd,
+                    () -> hopsOf(epochEnd, lastTick, lastPartial));
+        }
+    }
+
+    public Slowest slowest() {
+        return slowest;
+    }
+
+    private static List<Slowest.Hop> hopsOf(long epochEnd, Passing... passings) {
+        return Stream.of(passings)
+                .filter(passing -> passing.epochEnd() == epochEnd)
+                .map(Passing::hop)
+                .toList();
     }
 
     /** Those that have been reached. */

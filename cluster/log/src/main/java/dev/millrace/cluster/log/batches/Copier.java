@@ -39,8 +39,14 @@ public final class Copier {
     /** A large batch gets this much longer before its holders count as slow. */
     private static final int BYTES_PER_EXTRA_MS = 50_000;
 
-    /** The ids of the holders to name in the log, with this node first, and the incarnations of those that have synced. */
-    public record Durable(int[] holders, int[] syncedBy) {}
+    /**
+     * A batch that is safe.
+     *
+     * @param holders the ids to name in the log, with this node first
+     * @param syncedBy the incarnations of those that have synced
+     * @param awaited the address of the holder that was heard last
+     */
+    public record Durable(int[] holders, int[] syncedBy, String awaited) {}
 
     private final Loop loop;
     private final Clock clock;
@@ -118,6 +124,7 @@ public final class Copier {
         private final List<String> inquired = new ArrayList<>(0);
         private Loop.Timer timer = () -> {};
         private boolean isSynced;
+        private String lastHeard = "";
 
         Attempt(Member self, Copy copy, Consumer<Durable> onDurable, Consumer<MillraceException> onFailure) {
             this.self = self;
@@ -153,11 +160,13 @@ public final class Copier {
         }
 
         void onTaken(String from) {
+            lastHeard = from;
             takers.add(from);
             finishIfSafe();
         }
 
         void onVerdict(String from, Copy.Verdict verdict) {
+            lastHeard = from;
             inquired.remove(from);
             for (Member holder : List.copyOf(tried)) {
                 if (holder.address().equals(from) && holder.isActive() && !synced.contains(holder)) {
@@ -201,7 +210,7 @@ public final class Copier {
             for (int i = 0; i < syncedBy.length; i++) {
                 syncedBy[i] = synced.get(i).incarnation();
             }
-            onDurable.accept(new Durable(holders(), syncedBy));
+            onDurable.accept(new Durable(holders(), syncedBy, lastHeard));
             return true;
         }
 
