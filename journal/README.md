@@ -17,6 +17,7 @@ Each file records one design decision: the problem, what was tried and measured,
 - [broad-load](broad-load.md): No forks for a load that many share
 - [catching-up](catching-up.md): Subscribers that catch up
 - [changed-tests-0.6.0-launcher](changed-tests-0.6.0-launcher.md): An independent reading of the new launcher, and of the tests that changed with it
+- [benchmark-readings-0.6.0](benchmark-readings-0.6.0.md): An independent reading of `stolen-time` and the new mixes
 - [changed-tests-0.5.0](changed-tests-0.5.0.md): An independent verdict on each test that 0.5.0 changed
 - [changed-tests-0.6.0-alarms-and-sql](changed-tests-0.6.0-alarms-and-sql.md): The same for the tests of alarms and SQL in 0.6.0, and what a tester tried
 - [changed-tests-0.6.0-results-and-state](changed-tests-0.6.0-results-and-state.md): The same for 0.6.0's fixes of results and state, and what was tried on them
@@ -162,4 +163,3 @@ Each file records one design decision: the problem, what was tried and measured,
 - [where-the-time-goes](where-the-time-goes.md): Where the storm's time goes on 300 machines, and which ones are last
 - [cost-of-the-fixes-0.6.0](cost-of-the-fixes-0.6.0.md): The storm with and without the fixes of 0.6.0
 - [ten-minute-check](ten-minute-check.md): The order and priorities of `./check`
-- [changed-tests-0.6.0-unreviewed](changed-tests-0.6.0-unreviewed.md): Changed tests that still need an independent verdict

@@ -7,6 +7,7 @@ This is an independent reading by a model, which wrote none of these changes.
 | `DeliveryTest.aLossThatLeavesTheIdsInTurnIsTold` | Deleted. It was marked G33 | Looser. It stood for a crash and for a drop of exactly 65,535. The crash now has a stricter test on a real broker, and the drop has none. [The proof](bugs/g33-brokers-loss-that-no-id-shows.md) holds that no subscriber can be sure of that drop. It does not rule out a notice that is sometimes needless, which Mosquitto's count of drops would allow |
 | `DeliveryTest.aKillBeforeOrAfterAnySave...` | Repeats are bounded by the numbers in the notices, and not by one for each | Looser where ids are reused, since a whole resend may now repeat. That is the price of passing over only what is proven. It is as strict where ids count up. Its model had no pauses, random ids or few kinds of payload, and [each of those lost messages](bugs/b1-mqtt-acknowledges-unsaved-messages.md). They now have tests |
 | `DeliveryTest.messagesThatOnlySeemedSaved...`, `PartitionFeedTest` | They use the new signatures | As strict |
+| `KafkaFixture`, `MqttFixture` | A wait passes over a connector whose exit the test has checked | As strict. Only `assertExits` sets the flag, after it has checked the code and the text, and a new start clears it |
 | `KafkaInStopTest.aHoleThatCompactionMayHaveMade...` | It asserts no stop at a transaction's marker | As strict. The stop was needless, and `KafkaChangedTopicsTest` has real compaction |
 | `KafkaOutageTest.aPolicyThatChanges...` | Two assertions on deleted positions went | As strict on rows. The policy no longer plays a part, so the test now shows only that a broker that is down holds up no other partition |
 | `MqttFaultsTest` (G34), `RulesAsCodeTest` (R10), `SinksTest` (N37) | The marks went | Stricter |

@@ -6,7 +6,9 @@ This is an independent reading by a model, which wrote none of the changes that 
 
 | Test | Change | Verdict |
 |---|---|---|
-| `LateFinalizeTest` | It opens 0.5.0's folders, and expects levels 8 and 9 in place of 7 and 8 | As strict. This build leaves level 7 at once, so the old form could not hold. The seed, the faults and the times are the same. Its first case failed when run for this reading: the newer search for outdated queries takes three turns in the background, which the test starves. Any later change to it is not judged here |
+| `LateFinalizeTest` | It opens 0.5.0's folders, and expects levels 8 and 9 in place of 7 and 8 | As strict. This build leaves level 7 at once, so the old form could not hold. The seed, the faults and the times are the same. Its first case failed when run for this reading: the newer search for outdated queries takes three turns in the background, which the test starves. The next row has the change that followed |
+| `LateFinalizeTest`, the paused node | Background work is starved only until the node wakes | As strict. The request is still under way when the node stops, the third node still stops before it wakes, and the refusal and the level are asserted as before |
+| Simulated tests in `./check` | They count as hung after 20 minutes, not 10 | **Looser** only in how soon a hang is found. They run on a simulated clock, so no verdict can change, and Maven alone keeps 10 |
 | `LauncherHeapTest` | The jar is real, the folder's name has a space, and cores come from `-XX:ActiveProcessorCount` in place of `nproc`. One case is new | The cases and sizes are the same, and the real jar and the space are stricter. It is a little **looser** in that a flag's first value is taken, where there had to be exactly one. Neither form tests a real affinity mask, which was tried by hand |
 | `ArgumentTextTest` | A file named `.build` keeps the launcher from making an archive | As strict. The fake Java could never make one, and the locales and the assertion are the same |
 | `SubscriberTest` | It also expects one `rejected_notice` | As strict. It sends one notice of each cause, there is a new cause, and the comparison is still exact |

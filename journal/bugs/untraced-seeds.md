@@ -37,6 +37,12 @@ At fc9bb36c, 149 of the 150 seeds from 1700000 on pass, and none fails `Stacked`
 | 3610043 | `Converges` | It passes, and was not traced at c2e4d064 |
 | 3610055 | `Converges` | It fails as above, with forks up to 58 s behind. It was traced no further, and takes minutes to run, so it has no test of its own |
 
-At c709f5b6, seed 1523 without the allowance `NO_KEPT_VALUES` failed `Accounted`: a node had 78,680 bytes for ingest, whose share is 22,764. It took another course a few commits later, and was not traced.
+At c709f5b6, seed 1523 without the allowance `NO_KEPT_VALUES` failed `Accounted`: a node had 78,680 bytes for ingest, whose share is 22,764. It took another course a few commits later, and was traced at c709f5b6.
+One text request of 36 kB was let in, as one that is larger than the share may be. `Intake.parse` then set as much aside again for its parsed rows. The check allows one piece of 34 kB past the share, and this is
+one request that counts twice. Nothing leaks, and the excess is bounded by twice the largest request, so it is the check's mistake. The check was left as it is.
 
-At 6b10d3db, 59 of 60 new seeds pass. Seed 7000024 fails `Prompt`, and was not traced.
+At 6b10d3db, 59 of 60 new seeds pass. Seed 7000024 fails `Prompt` there, with a window that is 400 ms late. The first guess was a wait for room, on a lone node with 1.3 MB, but the shard closed that window
+on time. Its name had been dropped and created again. The subscriber was still owed the old query's windows, whose forks were replaying after a power cut, and a name's lives come in order. The check excuses a fork that is
+catching up, but looks only at the window's own query. So the product is right and the check too strict. It was left as it is.
+
+Seeds 1000935 and 1000249 pass at 362e340d, which is 0.5.0. They failed on an earlier build that was not recorded, so they stay untraced.

@@ -1,0 +1,24 @@
+# The benchmark's new scenario and mixes
+
+This is an independent reading by a model, which wrote none of the code that it judges.
+
+## `stolen-time`, at e033e760
+
+It does what was asked: a changing tenth of the nodes lose half their time, in slices of 10 to 100 ms. Nothing is eased.
+
+| Question | Finding |
+|---|---|
+| Who is robbed? | Any node, the leader too, for 1 to 5 s. A thief moves on at once, so the number that are robbed is constant. On 24 nodes it is two, which is 8% |
+| How much? | Stops and runs are drawn from the same range, so each victim loses half. The test checks the sum to 3%, the slices' bounds, and that no two stops of one node overlap |
+| The verdict | It is the plain storm's. It is stricter than that of `slow-nodes` and `pausing-nodes`, since a mark fails the run |
+| The load | 5 million records a second for 40 s, with the full mix, on 24 nodes with a core each |
+| `pausing-nodes` | It now shares the code that sends the signals. It draws the same numbers in the same order |
+
+It differs from a real fleet in these ways, so a pass here is not a pass there:
+
+- It stops a process and not a host. The kernel still accepts connections, acknowledges packets and finishes a sync.
+- A stopped thread does not wait for a core, and the host counts no stolen time. A node that judges itself by either sees less here than on a real host.
+- Only the storm is robbed. The warm-up, in which nodes learn their peers' delays, is not.
+- The drivers are never robbed, and a tenth is less than the fifth that was [seen on 300 machines](where-the-time-goes.md).
+- The client spreads its load, which it does not in the other two scenarios. So a comparison with `static` or `greedy:200` includes the client's own choices on both sides.
+- The stops are drawn from the start time, so that all hosts agree. `--seed` does not repeat them.
