@@ -216,6 +216,15 @@ final class Keys {
             return List.of(box(), circle(), diamond());
         }
 
+        /** Of a slot's centre, as is the next. */
+        Num xOf(int slot) {
+            return xAt(across(slot));
+        }
+
+        Num yOf(int slot) {
+            return yAt(up(slot));
+        }
+
         private Num xAt(double across) {
             return Num.of(west + side * across);
         }

@@ -55,17 +55,19 @@ final class MixQuery implements Query {
 
     @Override
     public int slideMs() {
-        return output instanceof Output.Windows windows ? windows.slideMs() : INSTANT_MS;
+        Frame frame = output.frame();
+        return frame == null ? INSTANT_MS : frame.slideMs();
     }
 
     @Override
     public int waitMs() {
-        return output instanceof Output.Windows windows && windows.stamp() != null ? Layout.WATERMARK_DELAY_MS : 0;
+        Frame frame = output.frame();
+        return frame != null && frame.stamp() != null ? Layout.WATERMARK_DELAY_MS : 0;
     }
 
     @Override
     public String noun() {
-        return output instanceof Output.Alarm ? "ALARM" : "QUERY";
+        return output instanceof Output.Alarm || output instanceof Output.WindowAlarm ? "ALARM" : "QUERY";
     }
 
     @Override

@@ -53,7 +53,8 @@ public final class MixReference implements Reference {
             return;
         }
         Answer answer;
-        if (query.output instanceof Output.Windows windows) {
+        Output read = query.output instanceof Output.WindowAlarm alarm ? alarm.readings() : query.output;
+        if (read instanceof Output.Windows windows) {
             WindowsAnswer ofWindows = new WindowsAnswer(live, windows);
             windowed.add(ofWindows);
             answer = ofWindows;

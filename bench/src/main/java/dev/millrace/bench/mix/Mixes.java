@@ -23,6 +23,8 @@ public final class Mixes {
                     Map.entry("assets", seed -> assets()),
                     Map.entry("ticks", seed -> ticks()),
                     Map.entry("drawn", DrawnMix::of),
+                    Map.entry("utility", UtilityMix::of),
+                    Map.entry("services", ServicesMix::of),
                     Map.entry("varied", VariedMix::of)));
 
     private Mixes() {}

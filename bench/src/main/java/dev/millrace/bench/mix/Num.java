@@ -2,6 +2,9 @@ package dev.millrace.bench.mix;
 
 import java.math.BigDecimal;
 import java.util.Arrays;
+import java.util.function.DoubleFunction;
+import java.util.function.DoublePredicate;
+import java.util.function.DoubleUnaryOperator;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -84,6 +87,40 @@ record Num(String sql, ToDoubleFunction<Row> value) implements Term {
         return new Num("COALESCE(" + sql + ", " + other.sql + ")", row -> {
             double first = in(row);
             return Double.isNaN(first) ? other.in(row) : first;
+        });
+    }
+
+    /** A function of it, which stands for the {@code %s} of its SQL. What is not finite is NULL. */
+    Num map(String form, DoubleUnaryOperator function) {
+        return new Num(form.replace("%s", sql), row -> {
+            double number = in(row);
+            double result = Double.isNaN(number) ? number : function.applyAsDouble(number);
+            return Double.isFinite(result) ? result + 0.0 : Double.NaN;
+        });
+    }
+
+    /** The same for a function that gives a text. */
+    Text toText(String form, DoubleFunction<String> function) {
+        return new Text(form.replace("%s", sql), row -> {
+            double number = in(row);
+            return Double.isNaN(number) ? null : function.apply(number);
+        });
+    }
+
+    /** The same for a condition. */
+    Cond test(String form, DoublePredicate holds) {
+        return new Cond(form.replace("%s", sql), row -> {
+            double number = in(row);
+            return Double.isNaN(number) ? Truth.UNKNOWN : Truth.of(holds.test(number));
+        });
+    }
+
+    /** NULL gives way to any value. */
+    Num orHigher(Num other) {
+        return new Num("GREATEST(" + sql + ", " + other.sql + ")", row -> {
+            double first = in(row);
+            double second = other.in(row);
+            return Double.isNaN(first) || second > first ? second : first;
         });
     }
 

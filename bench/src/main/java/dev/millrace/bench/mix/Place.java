@@ -1,10 +1,13 @@
 package dev.millrace.bench.mix;
 
 import dev.millrace.bench.workload.Grid;
+import dev.millrace.bench.workload.Seeds;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where one query looks, and the source of its constants. Addresses count in slots. Sites have the even ones, so a query
@@ -16,6 +19,9 @@ final class Place {
 
     /** A run of sites never leaves its street, which on a map is a straight line. */
     static final int SITES_PER_STREET = 25;
+
+    /** For each shape. */
+    private static final int AUTHORS = 75;
 
     enum Aim {
         HIT,
@@ -33,11 +39,23 @@ final class Place {
     private final Aim aim;
     private final Set<Integer> named = new TreeSet<>();
     private boolean missesLevel;
+    private @Nullable RandomGenerator habits;
 
     Place(RandomGenerator random, Aim aim) {
         this.random = random;
         this.aim = aim;
         site = random.nextInt(Grid.FEEDERS);
+    }
+
+    /**
+     * The choices of whoever wrote the query, which are the same in all of that person's queries of one shape. A few people write most
+     * of them.
+     */
+    RandomGenerator habits(long seed) {
+        if (habits == null) {
+            habits = new SplittableRandom(Seeds.at(seed, (long) (AUTHORS * Math.pow(random.nextDouble(), 2))));
+        }
+        return habits;
     }
 
     static int slotOf(int site) {

@@ -4,6 +4,7 @@ import dev.millrace.bench.reference.ExpectedWindow;
 import dev.millrace.bench.reference.LiveQuery;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -17,13 +18,18 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** A query over windows. Each slide has a pane, and each window is summed afresh from its panes. */
+/** A query or an alarm over windows. Each slide has a pane, and each window is summed afresh from its panes. */
 final class WindowsAnswer extends Answer {
     private static final Comparator<@Nullable Object> VALUE_ORDER = Comparator.nullsFirst((left, right) ->
             left instanceof String text ? text.compareTo((String) right) : ((Double) left).compareTo((Double) right));
 
     private final Output.Windows windows;
+    private final Frame frame;
     private final Aggregate[] aggregates;
+    private final KeptValues kept;
+
+    /** The groups that an alarm has raised. */
+    private final BitSet raised = new BitSet();
 
     /** A group's part of a pane is a count of rows, and then each aggregate's state. */
     private final int stride;
@@ -42,24 +48,26 @@ final class WindowsAnswer extends Answer {
     WindowsAnswer(LiveQuery live, Output.Windows windows) {
         super(live);
         this.windows = windows;
+        frame = windows.frame();
+        kept = new KeptValues(windows.statistics());
         aggregates = windows.aggregates().toArray(Aggregate[]::new);
         stride = 1 + Aggregate.LONGS * aggregates.length;
-        nextEnd = live.startsAt() - live.startsAt() % windows.slideMs() + windows.slideMs();
+        nextEnd = live.startsAt() - live.startsAt() % frame.slideMs() + frame.slideMs();
     }
 
     @Override
     void add(Row row, long acceptedAt, long dueMs) {
         long time =
-                windows.stamp() == null ? acceptedAt : (long) windows.stamp().in(row);
-        if (time < row.watermark && time - time % windows.slideMs() + windows.slideMs() <= row.watermark) {
+                frame.stamp() == null ? acceptedAt : (long) frame.stamp().in(row);
+        if (time < row.watermark && time - time % frame.slideMs() + frame.slideMs() <= row.watermark) {
             if (row.sentOnTime) {
-                spoiledPanes.add(time - time % windows.slideMs());
+                spoiledPanes.add(time - time % frame.slideMs());
             }
             return;
         }
         int at = groupOf(row) * stride;
-        if (time < latestStart || time >= latestStart + windows.slideMs()) {
-            latestStart = time - time % windows.slideMs();
+        if (time < latestStart || time >= latestStart + frame.slideMs()) {
+            latestStart = time - time % frame.slideMs();
             latestPane = panesByStart.getOrDefault(latestStart, new long[0]);
         }
         if (at >= latestPane.length) {
@@ -67,17 +75,24 @@ final class WindowsAnswer extends Answer {
             panesByStart.put(latestStart, latestPane);
         }
         latestPane[at]++;
+        kept.add(row, latestStart, at / stride);
         for (int index = 0; index < aggregates.length; index++) {
             aggregates[index].add(row, latestPane, at + 1 + Aggregate.LONGS * index);
         }
     }
 
     void closeUntil(long time, Consumer<ExpectedWindow> out) {
-        for (; nextEnd <= Math.min(time, live.endsAt()); nextEnd += windows.slideMs()) {
-            long start = nextEnd - windows.sizeMs();
+        for (; nextEnd <= Math.min(time, live.endsAt()); nextEnd += frame.slideMs()) {
+            long start = frame.startOf(nextEnd);
             panesByStart.headMap(start).clear();
+            kept.forgetBefore(start);
             digest.begin(start, start < live.startsAt());
-            addRows(sumOf(panesByStart.headMap(nextEnd).values()));
+            long[] sum = sumOf(panesByStart.headMap(nextEnd).values());
+            if (query.output instanceof Output.WindowAlarm alarm) {
+                addChanges(alarm, sum);
+            } else {
+                addRows(sum);
+            }
             if (digest.values() > 0) {
                 ExpectedWindow window = ExpectedWindow.of(query, nextEnd, digest, List.of());
                 out.accept(spoiledPanes.subSet(start, nextEnd).isEmpty() ? window : window.needingMark());
@@ -127,14 +142,33 @@ final class WindowsAnswer extends Answer {
                 .limit(windows.top() > 0 ? windows.top() : Long.MAX_VALUE)
                 .forEachOrdered(group -> {
                     keys.get(group).forEach(digest::addValue);
-                    for (int index = 0; index < aggregates.length; index++) {
+                    for (int index = 0; index < windows.valueCount(); index++) {
                         digest.add(result(sum, group, index));
                     }
                 });
     }
 
+    private void addChanges(Output.WindowAlarm alarm, long[] sum) {
+        Row noRow = new Row(0);
+        IntStream.range(0, keys.size()).boxed().sorted(this::compareKeys).forEachOrdered(group -> {
+            double peak = result(sum, group, 0);
+            boolean isHigh = peak > alarm.raiseAbove().in(noRow);
+            boolean isLow = !isHigh && result(sum, group, 1) < alarm.clearBelow().in(noRow);
+            if (raised.get(group) ? isLow : isHigh) {
+                raised.flip(group);
+                digest.addValue(keys.get(group).get(0));
+                digest.addValue(isHigh ? "raised" : "cleared");
+                digest.add((double) nextEnd);
+                digest.add((double) nextEnd);
+                digest.add(peak);
+            }
+        });
+    }
+
     private double result(long[] sum, int group, int aggregate) {
-        return aggregates[aggregate].result(sum, group * stride + 1 + Aggregate.LONGS * aggregate);
+        return aggregate < aggregates.length
+                ? aggregates[aggregate].result(sum, group * stride + 1 + Aggregate.LONGS * aggregate)
+                : kept.result(nextEnd, group, aggregate - aggregates.length);
     }
 
     private int compareKeys(int left, int right) {
