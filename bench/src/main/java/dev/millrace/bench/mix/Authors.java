@@ -104,7 +104,8 @@ final class Authors {
 
     private Mix.Shape shape(int percent, String label, boolean joins, Phrase<Output> output) {
         long salt = Seeds.at(seed, label.hashCode());
-        Address address = new Address("any", joins, at -> write(joins ? joinedAddresses : addresses, at.habits(salt), at));
+        Address address =
+                new Address("any", joins, at -> write(joins ? joinedAddresses : addresses, at.habits(salt), at));
         Filters.Filter filter = (picked, at) -> {
             Cond all = narrow(picked, at.habits(salt), at);
             return label.equals("alert") ? all.and(at.exceeds(gauge(at.habits(salt)), Use.RARE)) : all;
@@ -140,8 +141,8 @@ final class Authors {
 
     private Output leaders(RandomGenerator habit, Place at) {
         Gauge gauge = gauge(habit);
-        Output.Windows peaks = new Output.Windows(oneOf(habit, FRAMES), Aggregate.of(Aggregate.Kind.MAX, gauge.value()))
-                .by(member);
+        Output.Windows peaks =
+                new Output.Windows(oneOf(habit, FRAMES), Aggregate.of(Aggregate.Kind.MAX, gauge.value())).by(member);
         return peaks.over(gauge.exceededBy(at.random.nextDouble(0.01, 0.2))).highest(habit.nextInt(1, 6));
     }
 
@@ -159,10 +160,13 @@ final class Authors {
                         .over(gauge.exceededBy(at.random.nextDouble(0.02, 0.08)));
             case 3 -> counted.with(Statistic.median(value), Statistic.continuous(0.99, value));
             case 4 -> counted.with(Statistic.distinct(member));
-            case 5 -> new Output.Windows(frame, Aggregate.of(Aggregate.Kind.AVG, value)).with(Statistic.deviation(value));
+            case 5 ->
+                new Output.Windows(frame, Aggregate.of(Aggregate.Kind.AVG, value)).with(Statistic.deviation(value));
             case 6 -> counted.with(Statistic.variance(value));
             case 7 -> new Output.Windows(frame).with(Statistic.first(value, stamp), Statistic.last(value, stamp));
-            default -> new Output.Windows(frame, Aggregate.of(Aggregate.Kind.MAX, value)).with(Statistic.atGreatest(member, value));
+            default ->
+                new Output.Windows(frame, Aggregate.of(Aggregate.Kind.MAX, value))
+                        .with(Statistic.atGreatest(member, value));
         };
     }
 

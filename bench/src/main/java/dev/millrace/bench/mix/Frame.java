@@ -9,7 +9,11 @@ import org.jspecify.annotations.Nullable;
  * @param cumulates whether each window is its period so far
  * @param stamp the measured time, if they are not on accepted_at
  */
-record Frame(int slideMs, int sizeMs, boolean cumulates, @Nullable Num stamp) {
+record Frame(
+        int slideMs,
+        int sizeMs,
+        boolean cumulates,
+        @Nullable Num stamp) {
     Frame(int slideMs, int sizeMs) {
         this(slideMs, sizeMs, false, null);
     }

@@ -75,7 +75,8 @@ final class ServicesMix {
             return path.startsWith("/api/v1/t" + tenant + "/").or(path.startsWith("/api/v2/t" + tenant + "/"));
         });
         all.add((habit, at) -> message.contains(" T-" + tenantOf(at) + " ")
-                .asTwoValued(Authors.oneOf(habit, List.of("%s", "CASE WHEN %s THEN 1 ELSE 0 END = 1", "(%s) IS TRUE"))));
+                .asTwoValued(
+                        Authors.oneOf(habit, List.of("%s", "CASE WHEN %s THEN 1 ELSE 0 END = 1", "(%s) IS TRUE"))));
         all.add((habit, at) -> {
             String domain = ".t" + tenantOf(at) + ".example.net";
             return host.among(List.of("Web0" + domain, "Web1" + domain, "Web2" + domain, "Web9" + domain));
@@ -87,8 +88,8 @@ final class ServicesMix {
         all.add((habit, at) -> path.matches("/t" + tenantOf(at) + "/(orders|carts|users)/\\d+$"));
         all.add((habit, at) -> {
             int[] slots = at.scattered(2, 3);
-            return host.matches(
-                    "\\.t(" + tenantOf(slots[0]) + "|" + tenantOf(slots[slots.length - 1]) + ")\\.example\\.(net|com)$");
+            return host.matches("\\.t(" + tenantOf(slots[0]) + "|" + tenantOf(slots[slots.length - 1])
+                    + ")\\.example\\.(net|com)$");
         });
         all.add((habit, at) -> {
             String pattern = "^web\\d+\\.t" + tenantOf(at) + "\\.";
@@ -116,7 +117,8 @@ final class ServicesMix {
         });
         all.add((habit, at) -> {
             String part = "T-" + tenantOf(at);
-            String form = habit.nextBoolean() ? "POSITION('" + part + "' IN %s) > 0" : "STRPOS(%s, '" + part + "') <> 0";
+            String form =
+                    habit.nextBoolean() ? "POSITION('" + part + "' IN %s) > 0" : "STRPOS(%s, '" + part + "') <> 0";
             return message.holds(form, text -> text.contains(part));
         });
         all.add((habit, at) -> host.map("RIGHT(%s, 19)", text -> text.substring(text.length() - 19))
@@ -132,23 +134,24 @@ final class ServicesMix {
     private void addConditions(List<Authors.Phrase<Cond>> all) {
         all.add((habit, at) -> millis.value().above(Filters.level(millis, at, 0.3, 0.9)));
         all.add((habit, at) -> status.quotient(100).is(Num.of(habit.nextBoolean() ? 2 : 5)));
-        all.add((habit, at) -> status.among(301, 304, 404, 400 + at.random.nextInt(30)).not());
+        all.add((habit, at) ->
+                status.among(301, 304, 404, 400 + at.random.nextInt(30)).not());
         all.add((habit, at) -> status.toText("CAST(%s AS VARCHAR)", each -> Integer.toString((int) each))
                 .startsWith("2"));
         all.add((habit, at) -> method.text().among(List.of("GET", method.any(at))));
         all.add((habit, at) -> method.text().matches("^(POST|PUT|PATCH|DELETE)$"));
-        all.add((habit, at) -> agent.text().finds("%s ~* 'bot|crawl|spider'", "(?i)bot|crawl|spider").not());
         all.add((habit, at) -> agent.text()
-                .startsWith("curl")
-                .asTwoValued("%s")
-                .not()
-                .spelt("COALESCE(agent, '') NOT LIKE 'curl%'"));
+                .finds("%s ~* 'bot|crawl|spider'", "(?i)bot|crawl|spider")
+                .not());
+        all.add((habit, at) ->
+                agent.text().startsWith("curl").asTwoValued("%s").not().spelt("COALESCE(agent, '') NOT LIKE 'curl%'"));
         all.add((habit, at) -> message.matches("timeout|refused|miss"));
         all.add((habit, at) -> message.matches("after [" + habit.nextInt(1, 5) + "-9]\\d\\d ms$"));
         all.add((habit, at) -> message.captured("after (\\d+) ms")
                 .toNumber("%s::INT", Integer::parseInt)
                 .above(Num.of(at.random.nextInt(100, 600))));
-        all.add((habit, at) -> path.contains("/" + Authors.oneOf(habit, RESOURCES) + "/").not());
+        all.add((habit, at) ->
+                path.contains("/" + Authors.oneOf(habit, RESOURCES) + "/").not());
         all.add((habit, at) -> path.part('/', 5).among(List.of("orders", Authors.oneOf(habit, RESOURCES))));
         all.add((habit, at) -> message.toNumber("LENGTH(%s)", String::length).above(Num.of(habit.nextInt(30, 38))));
         all.add((habit, at) -> size.value().over(millis.value()).below(Num.of(at.random.nextDouble(0.2, 2))));
@@ -159,7 +162,8 @@ final class ServicesMix {
         all.add((habit, at) -> millis.value().orElse(Num.of(0)));
         all.add((habit, at) -> status.above(Num.of(499)).choose(Num.of(1), Num.of(0)));
         all.add((habit, at) -> message.contains("timeout").choose(millis.value(), Num.of(0)));
-        all.add((habit, at) -> millis.value().below(Filters.level(millis, at, 0.1, 0.5)).choose(Num.of(1.0), Num.of(0.5)));
+        all.add((habit, at) ->
+                millis.value().below(Filters.level(millis, at, 0.1, 0.5)).choose(Num.of(1.0), Num.of(0.5)));
         all.add((habit, at) -> path.toNumber("OCTET_LENGTH(%s)", String::length).plus(size.value()));
         all.add((habit, at) -> millis.value().over(Num.of(100)).map("CEIL(%s)", Math::ceil));
     }
@@ -173,7 +177,8 @@ final class ServicesMix {
         all.add((habit, at) -> agent.text().part('/', 1));
         all.add((habit, at) -> message.captured("^([a-z ]+) for"));
         all.add((habit, at) -> status.toText("(%s / 100 || 'xx')", each -> (int) each / 100 + "xx"));
-        all.add((habit, at) -> millis.value().above(Filters.level(millis, at, 0.05, 0.3)).choose("slow", "quick"));
+        all.add((habit, at) ->
+                millis.value().above(Filters.level(millis, at, 0.05, 0.3)).choose("slow", "quick"));
     }
 
     private static String tenantOf(Place at) {

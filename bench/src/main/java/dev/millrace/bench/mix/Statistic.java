@@ -13,8 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param order what its values go by, if anything. A record where that is NULL is left out
  * @param ofValues is given at least one
  */
-record Statistic(
-        String sql, Num argument, @Nullable Num order, ToDoubleFunction<Values> ofValues, double ofNoValues) {
+record Statistic(String sql, Num argument, @Nullable Num order, ToDoubleFunction<Values> ofValues, double ofNoValues) {
     /** Every value is a whole number of these. */
     private static final int UNIT_BITS = 60;
 
@@ -135,8 +134,7 @@ record Statistic(
 
     /** Only for windows on {@code accepted_at}, whose panes are in the order of their offsets. */
     static Statistic atGreatest(Num value, Num by) {
-        return new Statistic(
-                "MAX_BY(" + value.sql() + ", " + by.sql() + ")", value, by, all -> all.extreme(1, false));
+        return new Statistic("MAX_BY(" + value.sql() + ", " + by.sql() + ")", value, by, all -> all.extreme(1, false));
     }
 
     void add(Row row, Values into) {

@@ -17,8 +17,8 @@ final class UtilityMix {
     private final Num stamp = layout.stamp("measured_at");
     private final Keys.Ids substation = Keys.Ids.inTable(layout, "meter_id", "substation");
     private final Keys.Ids feeder = Keys.Ids.add(layout, "feeder_id", 40_000, 1);
-    private final Num address = layout.integer(
-            "bus_address", ColumnType.BIGINT, (slot, member, chance) -> (slot << MEMBER_BITS) + member);
+    private final Num address =
+            layout.integer("bus_address", ColumnType.BIGINT, (slot, member, chance) -> (slot << MEMBER_BITS) + member);
     private final Keys.Plane map = Keys.Plane.add(layout, "lon", "lat", 1.5, 48.2, SIDE);
     private final Num status =
             layout.integer("status", ColumnType.INT, (slot, member, chance) -> Math.floor(chance * 256));
@@ -63,8 +63,8 @@ final class UtilityMix {
         });
         all.add((habit, at) -> id.orElse(Num.of(0)).is(Num.of(idOf(at))));
         all.add((habit, at) -> id.minus(Num.of(idOf(at))).abs().below(Num.of(1)));
-        all.add((habit, at) -> id.toText("%s::VARCHAR", each -> Long.toString((long) each))
-                .is(Long.toString(idOf(at))));
+        all.add((habit, at) ->
+                id.toText("%s::VARCHAR", each -> Long.toString((long) each)).is(Long.toString(idOf(at))));
         all.add((habit, at) -> address.map("(%s >> " + MEMBER_BITS + ")", each -> (long) each >> MEMBER_BITS)
                 .is(Num.of(at.slot())));
         all.add((habit, at) -> address.map("(%s & ~255)", each -> (double) ((long) each & ~255))
@@ -113,7 +113,9 @@ final class UtilityMix {
         });
         all.add((habit, at) -> {
             int from = at.random.nextInt(20);
-            return localPart("HOUR", habit).between(Num.of(from), Num.of(from + 4)).not();
+            return localPart("HOUR", habit)
+                    .between(Num.of(from), Num.of(from + 4))
+                    .not();
         });
         all.add((habit, at) -> {
             int day = at.random.nextInt(1, 8);
@@ -133,7 +135,8 @@ final class UtilityMix {
         all.add((habit, at) -> apparentPower());
         all.add((habit, at) -> powerFactor());
         all.add((habit, at) -> kw.value().times(Num.of(1000)).over(volts.value()));
-        all.add((habit, at) -> kw.value().minus(Num.of(habit.nextInt(5, 30))).floor().orHigher(Num.of(0)));
+        all.add((habit, at) ->
+                kw.value().minus(Num.of(habit.nextInt(5, 30))).floor().orHigher(Num.of(0)));
         all.add((habit, at) -> tariff.text()
                 .is(tariff.any(at))
                 .choose(kw.value().times(Num.of(at.random.nextDouble(0.1, 0.2))), kw.value()));
@@ -149,7 +152,8 @@ final class UtilityMix {
         all.add((habit, at) -> tariff.text().lower());
         all.add((habit, at) -> kw.value().over(Num.of(habit.nextInt(7, 20))).floor());
         all.add((habit, at) -> status.map("(%s & 7)", each -> (int) each & 7));
-        all.add((habit, at) -> volts.value().below(Filters.level(volts, at, 0.5, 0.9)).choose("low", "normal"));
+        all.add((habit, at) ->
+                volts.value().below(Filters.level(volts, at, 0.5, 0.9)).choose("low", "normal"));
         all.add((habit, at) -> localPart("HOUR", habit));
         all.add((habit, at) -> address.remainder(habit.nextInt(2, 11)));
     }
@@ -191,9 +195,11 @@ final class UtilityMix {
     }
 
     private static Num haversine(Num degrees) {
-        return degrees.map("POWER(SIN(RADIANS(%s) / 2), 2)", each -> {
-            double sine = StrictMath.sin(each * RADIANS_IN_A_DEGREE / 2);
-            return sine * sine;
-        });
+        return degrees.map(
+                "POWER(SIN(RADIANS(%s) / 2), 2)",
+                each -> {
+                    double sine = StrictMath.sin(each * RADIANS_IN_A_DEGREE / 2);
+                    return sine * sine;
+                });
     }
 }

@@ -57,8 +57,7 @@ final class WindowsAnswer extends Answer {
 
     @Override
     void add(Row row, long acceptedAt, long dueMs) {
-        long time =
-                frame.stamp() == null ? acceptedAt : (long) frame.stamp().in(row);
+        long time = frame.stamp() == null ? acceptedAt : (long) frame.stamp().in(row);
         if (time < row.watermark && time - time % frame.slideMs() + frame.slideMs() <= row.watermark) {
             if (row.sentOnTime) {
                 spoiledPanes.add(time - time % frame.slideMs());
@@ -153,7 +152,8 @@ final class WindowsAnswer extends Answer {
         IntStream.range(0, keys.size()).boxed().sorted(this::compareKeys).forEachOrdered(group -> {
             double peak = result(sum, group, 0);
             boolean isHigh = peak > alarm.raiseAbove().in(noRow);
-            boolean isLow = !isHigh && result(sum, group, 1) < alarm.clearBelow().in(noRow);
+            boolean isLow =
+                    !isHigh && result(sum, group, 1) < alarm.clearBelow().in(noRow);
             if (raised.get(group) ? isLow : isHigh) {
                 raised.flip(group);
                 digest.addValue(keys.get(group).get(0));
