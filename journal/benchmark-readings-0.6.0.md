@@ -22,3 +22,19 @@ It differs from a real fleet in these ways, so a pass here is not a pass there:
 - The drivers are never robbed, and a tenth is less than the fifth that was [seen on 300 machines](where-the-time-goes.md).
 - The client spreads its load, which it does not in the other two scenarios. So a comparison with `static` or `greedy:200` includes the client's own choices on both sides.
 - The stops are drawn from the start time, so that all hosts agree. `--seed` does not repeat them.
+
+## `utility` and `services`, at af7bf764
+
+They are fair mixes of filters and aggregates as different people write them, and nothing is eased. They do **not** use all of the manual's SQL.
+
+| Question | Finding |
+|---|---|
+| Different people? | Eight shapes have 75 authors each, and a few write most of the queries. An author's spelling, further conditions, select list and window are fixed, and the constants are each query's. The seed draws the authors, so a tuning to one seed does not carry over |
+| The reference | It imports nothing from `engine` or `sql`. Each expression is written once as SQL and once in Java, with Java's own regular expressions and time zones. Statistics are worked out afresh from all of a window's values |
+| The verdict and the load | No line of either changed. The other mixes' code was only rearranged |
+| What they lack, as the manual says | Sessions, counters, `LAG`, patterns, subqueries and unions, holds and silence |
+| What they lack beside that | `SELECT DISTINCT`, `DISTINCT ON`, `LEFT JOIN`, a second join, grouping by a period, most functions of time, text outside ASCII, and slides under a second |
+| How much a rule selects | Each names at most a street of sites, as in every mix. So no percentile or distinct count reads a large share of the stream, and the mixes say nothing about the one p95 query that fell behind |
+| Long windows | They last up to a day, but a run fills only its own minutes. So they show the cost of many panes only in part, and not that of large state |
+
+The model that wrote them is also tuning the filter index, and so knows their spellings. They were committed first. A gain on them counts for other spellings only where `CliffBenchmark` shows it too.
