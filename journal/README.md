@@ -112,6 +112,8 @@ Each file records one design decision: the problem, what was tried and measured,
 - [promise-checker](promise-checker.md): A second, black-box checker
 - [promises-again](promises-again.md): Checking every promise again
 - [prompt-in-overload](prompt-in-overload.md): Keeping accepted records prompt in an overload
+- [python-client](python-client.md): The Python client
+- [slow-hosts-on-one-machine](slow-hosts-on-one-machine.md): Stolen time on one machine, and the trace of slow seconds
 - [queries-over-queries](queries-over-queries.md): Queries over queries
 - [quick-failover](quick-failover.md): Failing over within 300 ms
 - [quiet-alarms](quiet-alarms.md): Alarms that keep no key are not woken

@@ -8,9 +8,7 @@ import dev.millrace.records.Limits;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
 import dev.millrace.records.ProducerNumber;
-import dev.millrace.records.WindowFrames;
 import dev.millrace.sql.syntax.Outline;
-import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -41,10 +39,7 @@ final class QueryEndpoints {
         return new Call(
                 Limits.SQL_REQUEST_BYTES,
                 body -> SubscriptionReply.open(
-                        request.node(),
-                        SubscribeBody.parse(Requests.utf8(body)),
-                        request.thread(),
-                        request.headers().containsValue(HttpHeaderNames.ACCEPT, WindowFrames.MEDIA_TYPE, true)));
+                        request.node(), SubscribeBody.parse(Requests.utf8(body)), request.thread(), request.headers()));
     }
 
     /** The name is sought as in a subscription: as it is, and then ignoring case. */

@@ -7,7 +7,7 @@ import java.util.List;
 record RaisedReply(List<ResultLine> lines) implements Reply.Streamed {
     @Override
     public void start(LineStream out) {
-        out.send(new ResultText(null).sourceOf(lines), out::end);
+        out.send(new ResultText(null, false).sourceOf(lines), out::end);
     }
 
     @Override

@@ -52,8 +52,11 @@ final class ResultText {
 
     private final @Nullable ResultFrames frames;
 
+    private final boolean tellsGoingOn;
+
     /** With frames, they take the windows. */
-    ResultText(@Nullable ResultFrames frames) {
+    ResultText(@Nullable ResultFrames frames, boolean tellsGoingOn) {
+        this.tellsGoingOn = tellsGoingOn;
         this.frames = frames;
     }
 
@@ -213,8 +216,8 @@ final class ResultText {
         return told(goesOn ? List.of(query.name().written()) : List.of());
     }
 
-    /** Whether a name goes on depends on when it is asked. A plain line is the same for ever, so only the compact form tells. */
+    /** Whether a name goes on depends on when it is asked. A plain line is the same for ever, so it tells only those who ask. */
     private @Nullable List<String> told(List<String> goingOn) {
-        return (goingOn.isEmpty() || frames == null) ? null : goingOn;
+        return (goingOn.isEmpty() || !tellsGoingOn) ? null : goingOn;
     }
 }

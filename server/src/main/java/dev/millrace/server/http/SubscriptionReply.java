@@ -7,6 +7,8 @@ import dev.millrace.cluster.delivery.Subscriber;
 import dev.millrace.cluster.delivery.Subscription;
 import dev.millrace.records.WindowFrames;
 import dev.millrace.server.runtime.TaskCpu;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class SubscriptionReply implements Reply.Streamed, Subscriber {
     private final Executor thread;
     private final boolean framed;
+    private final boolean tellsGoingOn;
     private @Nullable ResultText text;
     private @Nullable Subscription subscription;
     private volatile @Nullable LineStream stream;
@@ -27,14 +30,17 @@ final class SubscriptionReply implements Reply.Streamed, Subscriber {
     private long otherBytes;
     private boolean failed;
 
-    private SubscriptionReply(Executor thread, boolean framed) {
+    private SubscriptionReply(Executor thread, boolean framed, boolean tellsGoingOn) {
         this.framed = framed;
+        this.tellsGoingOn = tellsGoingOn;
         this.thread = thread;
     }
 
     static CompletableFuture<SubscriptionReply> open(
-            NodeApi node, List<Cursor> cursors, Executor thread, boolean framed) {
-        SubscriptionReply reply = new SubscriptionReply(thread, framed);
+            NodeApi node, List<Cursor> cursors, Executor thread, HttpHeaders headers) {
+        boolean framed = headers.containsValue(HttpHeaderNames.ACCEPT, WindowFrames.MEDIA_TYPE, true);
+        SubscriptionReply reply =
+                new SubscriptionReply(thread, framed, framed || headers.containsValue("Prefer", "going-on", true));
         return node.subscribe(cursors, reply).thenApplyAsync(reply::attach, thread);
     }
 
@@ -55,7 +61,7 @@ final class SubscriptionReply implements Reply.Streamed, Subscriber {
 
     @Override
     public void start(LineStream out) {
-        text = new ResultText(framed ? new ResultFrames() : null);
+        text = new ResultText(framed ? new ResultFrames() : null, tellsGoingOn);
         stream = out;
         Objects.requireNonNull(subscription).start();
     }
