@@ -4,7 +4,6 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,20 +19,18 @@ import java.util.stream.Stream;
  * Tells a data folder that was copied from one that was not. A tool either keeps the time of each file's last write or does not, and each
  * way leaves a sign. The second needs a <em>witness</em>: a small file whose name holds its own time. It lies
  * beside the files that it speaks for, so a restore of only some subfolders takes it along. Its length grows with each sync, so that no
- * tool can skip it as unchanged.
+ * tool can skip it as unchanged. That gives it the wrong time for a moment, in which its <em>twin</em> vouches for it.
  */
 final class CopySigns {
     /** Not hidden, since a shell's {@code *} would leave it out of a copy. */
     private static final String WITNESS = "written-at-";
 
+    /** Beside a witness this is its twin, under a name that the release before passes over. */
     static final String DRAFT = "witness.draft";
     private static final long TIMES_OF_A_WRITE_WITHIN_MS = 10;
 
     /** So that a copy which is made at once has another time, however coarse the file system's are. */
     private static final Duration BACKDATING = Duration.ofMinutes(1);
-
-    /** The length then begins again at 1, since some tools leave empty files out of a copy. */
-    private static final int LONGEST_WITNESS = 1 << 16;
 
     private CopySigns() {}
 
@@ -72,7 +69,8 @@ final class CopySigns {
 
     static void forgetRename(Path root) throws IOException {
         noteIfRenamed(root);
-        if (Files.deleteIfExists(root.resolve(DRAFT))) {
+        // Deleting what is missing makes an exception inside the JDK, and this runs at each sync.
+        if (root.resolve(DRAFT).toFile().exists() && Files.deleteIfExists(root.resolve(DRAFT))) {
             FileDisk.sync(root);
         }
     }
@@ -80,16 +78,31 @@ final class CopySigns {
     /** As after {@code cp -r}. */
     static boolean hasNewTimes(Path folder) throws IOException {
         for (Path witness : witnessesIn(folder)) {
-            if (!witness.endsWith(nameFor(witness))) {
+            if (!witness.endsWith(nameFor(witness)) && !wasBeingLengthened(witness)) {
                 return true;
             }
         }
         return false;
     }
 
-    /** Its name is new each time, so a tool that skips unchanged files cannot skip that of an earlier start. */
-    static void renewWitness(Path folder) throws IOException {
-        Path draft = draftIn(folder, 1, FileTime.from(Instant.now().minus(BACKDATING)));
+    /** As a crash leaves it. A tool that put the witness back would have put back the twin too, or left it no shorter. */
+    private static boolean wasBeingLengthened(Path witness) throws IOException {
+        Path twin = witness.resolveSibling(DRAFT);
+        return Files.exists(twin)
+                && witness.endsWith(nameFor(twin))
+                && Files.size(witness) == OpenWitness.lengthAfter(Files.size(twin));
+    }
+
+    /**
+     * Gives a new witness and its twin, in the order in which to lengthen them. Its name is new each time, so a tool that skips unchanged files
+     * cannot skip that of an earlier start.
+     */
+    static List<OpenWitness> renewWitness(Path folder) throws IOException {
+        long timeMs = Instant.now().minus(BACKDATING).toEpochMilli();
+        Path draft = folder.resolve(DRAFT);
+        // A copy by hard links shares the file.
+        Files.deleteIfExists(draft);
+        new OpenWitness(draft, timeMs).close();
         FileDisk.sync(draft);
         Path witness = Files.move(draft, folder.resolve(nameFor(draft)), StandardCopyOption.ATOMIC_MOVE);
         for (Path earlier : witnessesIn(folder)) {
@@ -97,27 +110,9 @@ final class CopySigns {
                 Files.delete(earlier);
             }
         }
+        return List.of(new OpenWitness(witness, timeMs), new OpenWitness(draft, timeMs));
     }
 
-    /** It keeps its name and its time, so a copy that is being made cannot miss it. Only metadata changes, which a file system saves in order. */
-    static void lengthenWitness(Path folder) throws IOException {
-        for (Path witness : witnessesIn(folder)) {
-            Path draft = draftIn(folder, Files.size(witness) % LONGEST_WITNESS + 1, Files.getLastModifiedTime(witness));
-            Files.move(draft, witness, StandardCopyOption.ATOMIC_MOVE);
-        }
-    }
-
-    /** It is all a hole, so it fits on a full disk. */
-    private static Path draftIn(Path folder, long length, FileTime time) throws IOException {
-        Path draft = folder.resolve(DRAFT);
-        try (RandomAccessFile file = new RandomAccessFile(draft.toFile(), "rw")) {
-            file.setLength(length);
-            Files.setLastModifiedTime(draft, time);
-        }
-        return draft;
-    }
-
-    /** A crash may leave the draft. */
     static boolean isOwn(String name) {
         return name.startsWith(WITNESS) || name.equals(DRAFT);
     }

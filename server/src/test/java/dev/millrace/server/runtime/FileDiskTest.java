@@ -116,6 +116,22 @@ class FileDiskTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "truncate -s +1 written*",
+                "truncate -s +1 written*; touch -r witness.draft written*",
+                "truncate -s +1 written*; touch -r witness.draft written*; truncate -s +1 witness.draft"
+            })
+    void aCrashAtAnyStepOfLengtheningLeavesNoCopyButACopyOfThatIsOne(String steps) throws Exception {
+        Path root = markedFolderAfter("cd data/a; " + steps + "; cp -r .. ../../copy");
+        assertThat(runIn(root)).as("the original").isFalse();
+        try (FileDisk disk = FileDisk.lock(folder.resolve("copy"))) {
+            assertThat(CopySigns.hasNewTimes(folder.resolve("copy/a"))).isTrue();
+            assertThat(disk.isCopy("a/log")).isTrue();
+        }
+    }
+
     @Test
     void soIsAnOriginalWhoseNodeHasGoneOnInAnotherFolder() throws Exception {
         Path root = markedFolderAfter("cp -a data newer");
