@@ -82,9 +82,9 @@ public record NodeConfig(
                 Boolean.parseBoolean(arguments.get(7)));
     }
 
-    NodeOptions toOptions(long shardBudget) {
-
-        return new NodeOptions(join.stream().map(Address::toString).toList(), rack, router, shardBudget, awaitsInit);
+    NodeOptions toOptions(long shardBudget, boolean dealsEverything) {
+        return new NodeOptions(
+                join.stream().map(Address::toString).toList(), rack, router, shardBudget, awaitsInit, dealsEverything);
     }
 
     private static boolean isLoopback(Address address) {

@@ -2,6 +2,7 @@ package dev.millrace.server;
 
 import dev.millrace.cluster.DataFolder;
 import dev.millrace.cluster.Node;
+import dev.millrace.cluster.NodeOptions;
 import dev.millrace.cluster.access.OpenGate;
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Environment;
@@ -45,8 +46,13 @@ import org.jspecify.annotations.Nullable;
 
 /** A node on real threads, sockets and files. */
 public final class RunningNode implements AutoCloseable {
-    /** What it may use of its process. Whatever escapes one of its tasks goes to {@code onFailure}. */
-    public record Means(MemoryAccount memory, int cores, long shardBudget, Consumer<Throwable> onFailure) {}
+    /** What it may use of its process. Whatever escapes one of its tasks goes to {@code onFailure}. See {@link NodeOptions} for the rest. */
+    public record Means(
+            MemoryAccount memory, int cores, long shardBudget, boolean dealsEverything, Consumer<Throwable> onFailure) {
+        public Means(MemoryAccount memory, int cores, long shardBudget, Consumer<Throwable> onFailure) {
+            this(memory, cores, shardBudget, false, onFailure);
+        }
+    }
 
     /** In CPU time. A sound task takes milliseconds. */
     private static final Duration LONGEST_TASK = Duration.ofMinutes(1);
@@ -104,7 +110,8 @@ public final class RunningNode implements AutoCloseable {
                         2 * memory.indivisiblePieceBytes()),
                 diskPool);
         loop.execute(() -> {
-            Node made = new Node(environment, config.toOptions(means.shardBudget()), receivers);
+            Node made =
+                    new Node(environment, config.toOptions(means.shardBudget(), means.dealsEverything()), receivers);
             made.beReadyOnlyWhen(warm::isDone);
             made.ticks().addListener(records);
             http.serve(
@@ -140,11 +147,6 @@ public final class RunningNode implements AutoCloseable {
     /** Whether any node has accepted records in about the last second. */
     public boolean seesRecords() {
         return records.sawAnyLately();
-    }
-
-    /** Whether it is compiling statements, learning queries or folding just now. */
-    public boolean isComputing() {
-        return !computePool.isIdle();
     }
 
     /** What its account has given out. */

@@ -90,7 +90,9 @@ class NodeProcessTest {
 
     private boolean awaitsInit(Address own, Address... join) {
         NodeConfig config = new NodeConfig(dataDir(), own, List.of(join), null, Routers.DEFAULT, null, true);
-        return NodeConfig.fromArguments(config.toArguments()).toOptions(1).awaitsInit();
+        return NodeConfig.fromArguments(config.toArguments())
+                .toOptions(1, false)
+                .awaitsInit();
     }
 
     @Test

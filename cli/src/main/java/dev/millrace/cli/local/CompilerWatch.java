@@ -11,12 +11,7 @@ final class CompilerWatch {
     static final long SPELL_MS = 2000;
 
     /** With a queue, at least one of their threads works all the time. */
-    static final double QUEUED_SHARE = 0.6;
-
-    /** On few cores they have no queue, since the load is too slow to give them one. They are done only when they all but stand still. */
-    static final double TRICKLING_SHARE = 0.05;
-
-    private final double busyShare;
+    private static final double QUEUED_SHARE = 0.6;
 
     private final LongSupplier nowMs;
     private final LongSupplier compilingMs;
@@ -25,17 +20,15 @@ final class CompilerWatch {
     private long compilingMsBefore;
     private boolean busy = true;
 
-    CompilerWatch(double busyShare, LongSupplier nowMs, LongSupplier compilingMs) {
-        this.busyShare = busyShare;
+    CompilerWatch(LongSupplier nowMs, LongSupplier compilingMs) {
         this.nowMs = nowMs;
         this.compilingMs = compilingMs;
     }
 
-    static CompilerWatch ofThisProcess(double busyShare) {
+    static CompilerWatch ofThisProcess() {
         CompilationMXBean compilers = ManagementFactory.getCompilationMXBean();
         boolean timed = compilers != null && compilers.isCompilationTimeMonitoringSupported();
         return new CompilerWatch(
-                busyShare,
                 () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()),
                 timed ? compilers::getTotalCompilationTime : () -> 0);
     }
@@ -45,7 +38,7 @@ final class CompilerWatch {
         long atMs = nowMs.getAsLong();
         if (!watching || atMs - spellBeganMs >= SPELL_MS) {
             long totalMs = compilingMs.getAsLong();
-            busy = !watching || totalMs - compilingMsBefore >= busyShare * (atMs - spellBeganMs);
+            busy = !watching || totalMs - compilingMsBefore >= QUEUED_SHARE * (atMs - spellBeganMs);
             watching = true;
             spellBeganMs = atMs;
             compilingMsBefore = totalMs;

@@ -15,28 +15,9 @@ final class JvmFiles {
     private JvmFiles() {}
 
     static List<String> forServers() {
-        return withCompilerOptions("collector.options");
-    }
-
-    static List<String> forOneCore() {
-        List<String> flags = withCompilerOptions("one-core.options");
-        flags.addAll(keepOptimiserToTheEngine());
-        return flags;
-    }
-
-    /** Given everything, the optimising compiler would take half of a single core for a minute. */
-    static List<String> keepOptimiserToTheEngine() {
-        return FOLDER == null
-                ? List.of()
-                : List.of(
-                        "-XX:+UnlockDiagnosticVMOptions",
-                        "-XX:CompilerDirectivesFile=" + Path.of(FOLDER, "one-core-compiler.json"));
-    }
-
-    private static List<String> withCompilerOptions(String file) {
         List<String> flags = new ArrayList<>();
         if (FOLDER != null) {
-            flags.add("@" + Path.of(FOLDER, file));
+            flags.add("@" + Path.of(FOLDER, "collector.options"));
             flags.add("@" + Path.of(FOLDER, "compiler.options"));
             if ("Linux".equals(System.getProperty("os.name"))) {
                 flags.add("@" + Path.of(FOLDER, "linux.options"));

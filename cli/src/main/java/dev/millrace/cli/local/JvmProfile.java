@@ -32,6 +32,10 @@ record JvmProfile(List<String> flags, Map<String, String> environment, long leas
     private static final Pattern COLLECTOR = Pattern.compile("-XX:\\+Use\\w+GC");
     private static final Pattern SIZES_THE_HEAP = Pattern.compile("^-Xm|^-XX:.*(RAM|HeapSize|NewSize)");
 
+    /** Its code is then the last word, so it inlines as much as it does by default. */
+    private static final List<String> ONLY_QUICK_COMPILER =
+            List.of("-XX:TieredStopAtLevel=1", "-XX:C1MaxInlineSize=35", "-XX:C1MaxInlineLevel=9");
+
     /** For the launcher. Given {@code node} or {@code driver} and then the user's flags, it prints ours, one on each line, after a prefix. */
     public static void main(String[] arguments) throws IOException {
         List<String> userFlags = new ArrayList<>(List.of(arguments).subList(1, arguments.length));
@@ -50,15 +54,6 @@ record JvmProfile(List<String> flags, Map<String, String> environment, long leas
     /** For a node that has its host to itself, and a heap that may grow to this size. */
     static List<String> alone(int cores, long heapBytes, long freeBytes, List<String> userFlags) {
         List<String> flags = new ArrayList<>(List.of("-XX:MaxRAMPercentage=50"));
-        if (cores == 1) {
-            flags.add("-XX:+UseSerialGC");
-            flags.addAll(JvmFiles.forOneCore());
-            // This overrides the ratio, so on a small heap it would leave the old generation next to nothing.
-            if (heapBytes >= 1024 * MIB) {
-                flags.add("-XX:MaxNewSize=256m");
-            }
-            return flags;
-        }
         flags.addAll(server((double) heapBytes));
         // A heap that grows touches its new pages inside the collector's pauses. So it starts large, if memory is
         // plentiful.
@@ -103,27 +98,27 @@ record JvmProfile(List<String> flags, Map<String, String> environment, long leas
 
     /** For nodes that share these cores and this memory. */
     static JvmProfile choose(int nodes, int cores, long memoryBytes, List<String> userFlags) {
-        long heapBytes = Math.min(memoryBytes / 2 / nodes, MOST_HEAP);
-        return (nodes > Math.max(FEW_NODES, cores) || heapBytes < LEAST_LARGE_HEAP
-                        ? small(heapBytes)
-                        : large(heapBytes, nodes, cores, userFlags))
+        long heapBytes = heapShare(nodes, memoryBytes);
+        if (nodes > Math.max(FEW_NODES, cores) || heapBytes < LEAST_LARGE_HEAP) {
+            return small(heapBytes).with(userFlags);
+        }
+        if (nodes >= cores) {
+            // On cores that they all fill, the optimising compiler would take half the machine for minutes.
+            return large(heapBytes, 1, userFlags).with(ONLY_QUICK_COMPILER).with(userFlags);
+        }
+        // A node that counted on all the cores would start more collector and folding threads than could ever run.
+        return large(heapBytes, Math.min(cores, 1 + (cores + nodes - 1) / nodes), userFlags)
                 .with(userFlags);
     }
 
-    /** The user's flags, after those that the launcher gives a node on a machine with one core. */
-    static List<String> onOneCore(List<String> userFlags) {
-        List<String> flags = new ArrayList<>(List.of("-XX:ActiveProcessorCount=1"));
-        if (userFlags.stream().noneMatch(COLLECTOR.asMatchPredicate())) {
-            flags.addAll(List.of("-XX:+UseSerialGC", "-XX:SurvivorRatio=3", "-XX:MaxTenuringThreshold=3"));
-        }
-        List<String> directives = JvmFiles.keepOptimiserToTheEngine();
-        if (!directives.isEmpty()) {
-            // A core of its own must carry high rates too, so the engine does get the optimising compiler.
-            flags.add("-XX:TieredStopAtLevel=4");
-            flags.addAll(directives);
-        }
-        flags.addAll(userFlags);
-        return flags;
+    /** For nodes that are each held to a core of their own, and share this memory. */
+    static JvmProfile onACoreEach(int nodes, long memoryBytes, List<String> userFlags) {
+        long heapBytes = heapShare(nodes, memoryBytes);
+        return (heapBytes < LEAST_LARGE_HEAP ? small(heapBytes) : large(heapBytes, 1, userFlags)).with(userFlags);
+    }
+
+    private static long heapShare(int nodes, long memoryBytes) {
+        return Math.min(memoryBytes / 2 / nodes, MOST_HEAP);
     }
 
     static JvmProfile forShortLife() {
@@ -182,19 +177,12 @@ record JvmProfile(List<String> flags, Map<String, String> environment, long leas
         return new JvmProfile(flags, Map.of("MALLOC_ARENA_MAX", "1"), 48 * MIB, 18);
     }
 
-    /** A node that counted on all the cores would start more collector and folding threads than could ever run. */
-    private static JvmProfile large(long heapBytes, int nodes, int cores, List<String> userFlags) {
-        boolean crowded = nodes >= cores;
-        int share = crowded ? 1 : Math.min(cores, 1 + (cores + nodes - 1) / nodes);
+    private static JvmProfile large(long heapBytes, int share, List<String> userFlags) {
         long startMib = Math.min(heapBytes / MIB, START_MIB_A_CORE * Math.min(Math.max(share, 2), 4));
         List<String> flags = server(sizeOf("(?:-Xmx|-XX:MaxHeapSize=)", userFlags));
         flags.add("-XX:ActiveProcessorCount=" + share);
         flags.addAll(startingAt(startMib, startMib / 4));
         flags.add("-Xmx" + heapBytes / MIB + "m");
-        if (crowded) {
-            // With a core each at most, the optimising compiler would take half the machine for minutes.
-            flags.add("-XX:TieredStopAtLevel=1");
-        }
         String archive = System.getProperty(ARCHIVE_PROPERTY);
         if (archive != null) {
             flags.add(archive);

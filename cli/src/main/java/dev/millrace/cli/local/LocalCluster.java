@@ -237,7 +237,9 @@ public final class LocalCluster {
         int cores = Machine.cores(cpus);
         JvmProfile profile = shortLived
                 ? JvmProfile.forShortLife()
-                : JvmProfile.choose(size, cores, Machine.memoryBytes(), chosenJvmFlags());
+                : coreEach
+                        ? JvmProfile.onACoreEach(size, Machine.memoryBytes(), chosenJvmFlags())
+                        : JvmProfile.choose(size, cores, Machine.memoryBytes(), chosenJvmFlags());
         check(before, missing, profile);
 
         Map<Integer, LocalNode> nodes = new TreeMap<>();
@@ -314,7 +316,6 @@ public final class LocalCluster {
 
     private List<String> chosenJvmFlags() {
         String flags = System.getenv().getOrDefault("MILLRACE_NODE_OPTS", "").strip();
-        List<String> chosen = flags.isEmpty() ? List.of() : List.of(flags.split("\\s+"));
-        return coreEach ? JvmProfile.onOneCore(chosen) : chosen;
+        return flags.isEmpty() ? List.of() : List.of(flags.split("\\s+"));
     }
 }

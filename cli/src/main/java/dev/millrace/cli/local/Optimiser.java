@@ -26,15 +26,27 @@ final class Optimiser {
     /** That of the threads which fold. With less, a node that is busy with cold code would stay so. */
     private static final String NICENESS = "5";
 
+    /** On one core it can run only in place of the node. So it has what the node leaves, and little of a core that is full. */
+    private static final String NICENESS_ON_ONE_CORE = "15";
+
     private final CompilationMXBean compilers = ManagementFactory.getCompilationMXBean();
     private boolean hasYielded;
     private boolean wasConfined;
     private long freeAtMs = Long.MAX_VALUE;
 
-    /** Until then it outranks the warm-up's load by far, so that no more of that runs than keeps it busy. */
-    void yieldToLoops() {
+    /**
+     * Until it is confined it outranks the warm-up's load by far, so that no more of that runs than keeps it busy. But one core has no time for
+     * both, and it matters more that no code is left to the interpreter.
+     */
+    void begin() {
+        if (Runtime.getRuntime().availableProcessors() == 1) {
+            yieldTo(NICENESS_ON_ONE_CORE);
+        }
+    }
+
+    private void yieldTo(String niceness) {
         if (!hasYielded) {
-            applyToThreads("renice", NICENESS, "-p");
+            applyToThreads("renice", niceness, "-p");
         }
         hasYielded = true;
     }
@@ -44,7 +56,7 @@ final class Optimiser {
         if (compilers == null || !THREADS.isDirectory()) {
             return;
         }
-        yieldToLoops();
+        yieldTo(NICENESS);
         if (!wasConfined) {
             applyToThreads("taskset", "-c", "-p", shareOf(CoreList.allowed()));
         }

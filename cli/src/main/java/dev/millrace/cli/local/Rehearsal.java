@@ -46,7 +46,7 @@ public final class Rehearsal {
         Millrace.run("run", statements.toString(), history.toString());
         if (arguments.length > 1) {
             Duration length = Duration.ofSeconds(Long.parseLong(arguments[1]));
-            ThrowawayCluster.use(null, cluster -> WarmUpLoad.run(cluster, length, () -> true))
+            ThrowawayCluster.use(WarmUp.NODES, null, cluster -> WarmUpLoad.run(cluster, length, sent -> true))
                     .ifPresent(failure -> System.err.println("The made-up load ended early: " + failure));
         }
         System.exit(0);

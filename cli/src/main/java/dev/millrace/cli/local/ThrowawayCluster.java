@@ -30,13 +30,12 @@ import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Three small nodes in this process, on real sockets and files, for getting code compiled before anybody waits for it. They share no
+ * A few small nodes in this process, on real sockets and files, for getting code compiled before anybody waits for it. They share no
  * address or folder with any other node, and log nothing.
  */
 public final class ThrowawayCluster {
     private static final String FOLDER_PREFIX = "millrace-warm-up-";
     private static final Pattern FOLDER_NAME = Pattern.compile(FOLDER_PREFIX + "(\\d{1,10})-\\d+");
-    private static final int NODES = 3;
     private static final int MOST_CORES_EACH = 2;
     /** So that one has every kind of thread that the real node has. */
     private static final int MOST_CORES_OF_FIRST = 3;
@@ -50,6 +49,10 @@ public final class ThrowawayCluster {
     /** So low that a light load splits shards. The first real split would otherwise run cold code on every loop. */
     private static final long SHARD_BUDGET = 2000;
 
+    /** A large cluster first has reducers when its storm begins. */
+    private static final boolean DEALS_EVERYTHING = true;
+
+    private final int size;
     private final List<Member> nodes = new ArrayList<>();
     private final List<URI> urls = new ArrayList<>();
     private final CompletableFuture<Optional<Throwable>> outcome = new CompletableFuture<>();
@@ -57,15 +60,17 @@ public final class ThrowawayCluster {
 
     private int faults;
 
-    private ThrowawayCluster() {}
+    private ThrowawayCluster(int size) {
+        this.size = size;
+    }
 
     /**
      * Starts it, hands it to the user, and clears it away. Gives the first failure of either.
      *
      * @param like a node whose routing and security to copy, so that a secure process never listens unguarded
      */
-    public static Optional<Throwable> use(@Nullable NodeConfig like, Consumer<ThrowawayCluster> user) {
-        ThrowawayCluster cluster = new ThrowawayCluster();
+    public static Optional<Throwable> use(int size, @Nullable NodeConfig like, Consumer<ThrowawayCluster> user) {
+        ThrowawayCluster cluster = new ThrowawayCluster(size);
         QuietThreads.run(() -> cluster.lend(like, user));
         return cluster.outcome.join();
     }
@@ -80,8 +85,8 @@ public final class ThrowawayCluster {
 
     /** Each node in turn takes a snapshot, and then freezes or restarts. The others go round it, and replace it if it leads. */
     void disturbNext() {
-        Member next = nodes.get(faults % NODES);
-        int kind = (faults + faults / NODES) % 3;
+        Member next = nodes.get(faults % size);
+        int kind = (faults + faults / size) % 3;
         faults++;
         next.running.orElseThrow().takeSnapshot();
         if (kind == 1) {
@@ -145,7 +150,7 @@ public final class ThrowawayCluster {
             host = like.address().host();
         }
         String router = like == null ? new NodeFlags().router() : like.router();
-        List<Address> addresses = Machine.freeAddresses(host, NODES);
+        List<Address> addresses = Machine.freeAddresses(host, size);
         long bytes = Math.min(MOST_BYTES_EACH, Runtime.getRuntime().maxMemory() / HEAP_PARTS);
         for (Address address : addresses) {
             int cores = Math.min(
@@ -198,7 +203,8 @@ public final class ThrowawayCluster {
             starter = () -> new RunningNode(
                     config,
                     identity,
-                    new RunningNode.Means(new MemoryAccount(bytes), cores, SHARD_BUDGET, failUntilClosed()),
+                    new RunningNode.Means(
+                            new MemoryAccount(bytes), cores, SHARD_BUDGET, DEALS_EVERYTHING, failUntilClosed()),
                     CompletableFuture.completedFuture(null));
             running = Optional.of(starter.get());
         }

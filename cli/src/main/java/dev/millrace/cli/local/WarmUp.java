@@ -2,31 +2,44 @@ package dev.millrace.cli.local;
 
 import dev.millrace.server.NodeConfig;
 import dev.millrace.server.RunningNode;
+import dev.millrace.server.runtime.QuietThreads;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Gets a node's code compiled, by a made-up load on a {@link ThrowawayCluster}. It gives way to real work. See journal/warm-up.md. */
+/**
+ * Gets a node's code compiled before it says that it is ready, by an {@link EngineDrill} and a made-up load on {@link ThrowawayCluster}s.
+ * It gives way to real work. See journal/warm-up.md.
+ */
 final class WarmUp {
+    static final long USUAL_WAIT_MS = 25_000;
+
+    /** The fewest that copy, vote and pass requests on. */
+    static final int NODES = 3;
+
     private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
 
-    /** With fewer cores it could not finish in any time worth waiting. So the node is ready sooner, and it goes on until records come. */
-    private static final int CORES_TO_FINISH = 3;
+    /** In cold code, three nodes on a core or two miss every timer, and do little but hold elections. So one node has these first. */
+    private static final int REQUESTS_ALONE = 3000;
 
-    private static final long WHOLE_MS = 25_000;
-    private static final long SHORT_WAIT_MS = 10_000;
-    private static final int SHORT_WAITS_IN_ALL = 5;
-    private static final long GIVING_WAY_MS = 100;
+    /** The compilers also stand still while the throwaway nodes do. */
+    private static final int LEAST_REQUESTS = 20_000;
+
+    private static final long DRILL_GAP_MS = 60;
+
     /** This part of the wait is for clearing up. */
-    private static final int CLEARING_PART = 30;
+    private static final int CLEARING_PART = 20;
     /** A full collection of a node that holds no more is about as short as a young one. */
     private static final long MOST_BYTES_TO_COMPACT = 16 << 20;
 
     private final RunningNode node;
     private final Optimiser optimiser;
     private final CompletableFuture<Void> warm;
+    private volatile boolean isOver;
 
     WarmUp(RunningNode node, Optimiser optimiser, CompletableFuture<Void> warm) {
         this.node = node;
@@ -34,19 +47,20 @@ final class WarmUp {
         this.warm = warm;
     }
 
-    static long usualWaitMs() {
-        return canFinish() ? WHOLE_MS : SHORT_WAIT_MS;
-    }
-
     void run(NodeConfig config, long waitMs) {
-        long beganNanos = System.nanoTime();
+        long endNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(waitMs - waitMs / CLEARING_PART);
         var unused = warm.completeOnTimeout(null, waitMs, TimeUnit.MILLISECONDS);
-        Duration longest =
-                Duration.ofMillis(canFinish() ? waitMs - waitMs / CLEARING_PART : SHORT_WAITS_IN_ALL * waitMs);
+        optimiser.begin();
         Machine.makeRoomForSockets();
-        ThrowawayCluster.use(config, cluster -> load(cluster, longest.minusNanos(System.nanoTime() - beganNanos)))
-                .ifPresent(failure ->
-                        LOG.warn("The warm-up ended early, so this node may be slow at first: {}", failure.toString()));
+        CompletableFuture<Void> drill = QuietThreads.start(this::drillEngine);
+        CompilerWatch compiler = CompilerWatch.ofThisProcess();
+        Optional<Throwable> failure = load(1, config, endNanos, sent -> sent < REQUESTS_ALONE)
+                .or(() -> load(NODES, config, endNanos, sent -> compiler.isBusy() || sent < LEAST_REQUESTS));
+        isOver = true;
+        failure.or(() -> drill.handle((done, thrown) -> Optional.ofNullable(thrown))
+                        .join())
+                .ifPresent(cause ->
+                        LOG.warn("The warm-up ended early, so this node may be slow at first: {}", cause.toString()));
         if (!node.seesRecords() && node.heldBytes() < MOST_BYTES_TO_COMPACT) {
             // The throwaway nodes leave hundreds of megabytes in the old generation.
             System.gc();
@@ -55,25 +69,24 @@ final class WarmUp {
         optimiser.confine();
     }
 
-    private void load(ThrowawayCluster cluster, Duration longest) {
-        CompilerWatch compiler =
-                CompilerWatch.ofThisProcess(canFinish() ? CompilerWatch.QUEUED_SHARE : CompilerWatch.TRICKLING_SHARE);
-        WarmUpLoad.run(cluster, longest, () -> {
-            // Its dozens of threads would together outweigh the one that compiles a long request.
-            while (warm.isDone() && node.isComputing() && !node.seesRecords()) {
-                Machine.pause(GIVING_WAY_MS);
-            }
-            boolean hasWork = node.seesRecords();
-            if (hasWork) {
-                optimiser.confine();
-            } else if (warm.isDone()) {
-                optimiser.yieldToLoops();
-            }
-            return compiler.isBusy() && !(hasWork && warm.isDone());
-        });
+    private void drillEngine() {
+        for (EngineDrill drill = new EngineDrill(); !isOver; Machine.pause(DRILL_GAP_MS)) {
+            drill.runASecond();
+        }
     }
 
-    private static boolean canFinish() {
-        return Runtime.getRuntime().availableProcessors() >= CORES_TO_FINISH;
+    private Optional<Throwable> load(int nodes, NodeConfig config, long endNanos, IntPredicate goesOn) {
+        if (endNanos - System.nanoTime() <= 0) {
+            return Optional.empty();
+        }
+        return ThrowawayCluster.use(
+                nodes,
+                config,
+                cluster -> WarmUpLoad.run(cluster, Duration.ofNanos(endNanos - System.nanoTime()), sent -> {
+                    if (node.seesRecords()) {
+                        optimiser.confine();
+                    }
+                    return goesOn.test(sent);
+                }));
     }
 }

@@ -4,6 +4,8 @@ import dev.millrace.client.ClientOptions;
 import dev.millrace.client.Cursor;
 import dev.millrace.client.MillraceClient;
 import dev.millrace.client.Subscription;
+import dev.millrace.client.SubscriptionListener;
+import dev.millrace.client.Window;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -12,26 +14,38 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
  * Made-up work for a {@link ThrowawayCluster}. The compiler leaves out the branches that it has not seen taken, and throws the code away
  * when one is. So whatever a real cluster meets once, at its start or in a fault, happens here again and again.
+ *
+ * <p>Such errands come after so many requests, and not after so much time. Otherwise a slow machine would have time for nothing else.
  */
 final class WarmUpLoad {
     private static final int SUBSCRIBERS = 24;
-    private static final long ROUND_MS = 20;
+    private static final long SEND_GAP_MS = 20;
     private static final int ROUNDS_BETWEEN_SUBSCRIPTIONS = 3;
     private static final int ROUNDS_BETWEEN_ERRANDS = 5;
     private static final int ERRANDS_IN_CYCLE = 10;
-    private static final int ROUNDS_BETWEEN_FAULTS = 200;
+    private static final int ROUNDS_BETWEEN_FAULTS = 120;
+
+    /** The usual listener logs each loss, and the faults here cause thousands. */
+    private static final SubscriptionListener UNHEEDING = new SubscriptionListener() {
+        @Override
+        public void onWindow(Window window) {}
+
+        @Override
+        public void onLoss(String query, long from, long to) {}
+    };
 
     private final MillraceClient client;
     private final WarmUpQueries queries = new WarmUpQueries();
     private final Deque<Subscription> subscriptions = new ArrayDeque<>();
     private volatile int standing;
     private volatile String newestStream = WarmUpQueries.STREAM;
+    private CompletableFuture<?> errand = CompletableFuture.completedFuture(null);
     private int errands;
     private int subscribed;
 
@@ -39,8 +53,8 @@ final class WarmUpLoad {
         this.client = client;
     }
 
-    /** Asks before each round whether it goes on. */
-    static void run(ThrowawayCluster cluster, Duration longest, BooleanSupplier goesOn) {
+    /** Asks often whether it goes on, with the number of requests so far. */
+    static void run(ThrowawayCluster cluster, Duration longest, IntPredicate goesOn) {
         if (longest.toMillis() <= 0) {
             return;
         }
@@ -51,7 +65,7 @@ final class WarmUpLoad {
         try (MillraceClient client = MillraceClient.connect(cluster.urls(), options)) {
             new WarmUpLoad(client)
                     .runWhile(
-                            () -> System.nanoTime() < endNanos && !cluster.hasFailed() && goesOn.getAsBoolean(),
+                            sent -> System.nanoTime() < endNanos && !cluster.hasFailed() && goesOn.test(sent),
                             cluster,
                             aside);
         } finally {
@@ -60,24 +74,29 @@ final class WarmUpLoad {
     }
 
     /** Records begin after a few queries, since on one core all of them would take the whole wait to register. */
-    private void runWhile(BooleanSupplier goesOn, ThrowawayCluster cluster, Executor aside) {
+    private void runWhile(IntPredicate goesOn, ThrowawayCluster cluster, Executor aside) {
         client.sql(queries.first());
         standing = queries.count();
         WarmUpSenders senders = new WarmUpSenders(client);
-        CompletableFuture<?> errand = CompletableFuture.completedFuture(null);
-        for (int round = 0; goesOn.getAsBoolean(); round++) {
-            senders.sendRound(round, newestStream);
-            if (round % ROUNDS_BETWEEN_SUBSCRIPTIONS == 0 || round < SUBSCRIBERS) {
-                renewASubscription();
+        for (int sent = 0, round = 0; goesOn.test(sent); Machine.pause(SEND_GAP_MS)) {
+            if (sent >= round * WarmUpSenders.SENDS_IN_ROUND) {
+                senders.beginRound(round, newestStream);
+                doChores(round++, cluster, aside);
             }
-            if (round % ROUNDS_BETWEEN_ERRANDS == 0 && errand.isDone()) {
-                errand.join();
-                errand = CompletableFuture.runAsync(this::runErrand, aside);
-            }
-            if (round % ROUNDS_BETWEEN_FAULTS == ROUNDS_BETWEEN_FAULTS - 1) {
-                cluster.disturbNext();
-            }
-            Machine.pause(ROUND_MS);
+            sent += senders.sendWhatFits(newestStream);
+        }
+    }
+
+    private void doChores(int round, ThrowawayCluster cluster, Executor aside) {
+        if (round % ROUNDS_BETWEEN_SUBSCRIPTIONS == 0 || round < SUBSCRIBERS) {
+            renewASubscription();
+        }
+        if (round % ROUNDS_BETWEEN_ERRANDS == 0 && errand.isDone()) {
+            errand.join();
+            errand = CompletableFuture.runAsync(this::runErrand, aside);
+        }
+        if (round % ROUNDS_BETWEEN_FAULTS == ROUNDS_BETWEEN_FAULTS - 1) {
+            cluster.disturbNext();
         }
     }
 
@@ -103,7 +122,7 @@ final class WarmUpLoad {
                         subscribed++ % SUBSCRIBERS, query -> query < count, query -> query + SUBSCRIBERS)
                 .mapToObj(query -> Cursor.fromNow("q" + query))
                 .toList();
-        Subscription subscription = client.subscribe(cursors, window -> {});
+        Subscription subscription = client.subscribe(cursors, UNHEEDING);
         if (subscribed > 2) {
             subscriptions.add(subscription);
         }

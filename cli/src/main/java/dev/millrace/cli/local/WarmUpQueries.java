@@ -15,9 +15,13 @@ final class WarmUpQueries {
     static final int ZONES = 8;
     static final int AREAS = 100;
     static final int SITES = 500;
+    static final int WATERMARK_DELAY_MS = 1000;
 
     /** The standing queries come in portions. The first is this part of each kind, and each later one doubles their number. */
     private static final int FIRST_PART = 16;
+
+    private static final int ENGINE_PARTS = 3;
+
     /** So many passing streams stay, for the sake of the gateways that still send to them. */
     private static final int KEPT_STREAMS = 2;
 
@@ -121,11 +125,20 @@ final class WarmUpQueries {
 
     /** The standing queries are named q0 and up. */
     String first() {
-        return String.join(";", createStream(STREAM), """
-                CREATE STREAM timed (id BIGINT, site INT, area INT, zone INT, amount DOUBLE, level DOUBLE, ts TIMESTAMP,
-                  WATERMARK FOR ts AS accepted_at - INTERVAL '1' SECOND) WITH (retention = '2 seconds');
+        return streamsAndAnAlarm() + more();
+    }
 
-                CREATE ALARM low ON s PER site WHERE area = 1 RAISE WHEN level < 300 CLEAR WHEN level > 700""", more());
+    /** The streams, and queries of every kind that needs no table. */
+    String forEngine() {
+        return streamsAndAnAlarm() + String.join(";", standing(ENGINE_PARTS));
+    }
+
+    private static String streamsAndAnAlarm() {
+        return createStream(STREAM) + """
+                ;CREATE STREAM timed (id BIGINT, site INT, area INT, zone INT, amount DOUBLE, level DOUBLE, ts TIMESTAMP,
+                  WATERMARK FOR ts AS accepted_at - INTERVAL '%d' MILLISECOND) WITH (retention = '2 seconds');
+                CREATE ALARM low ON s PER site WHERE area = 1 RAISE WHEN level < 300 CLEAR WHEN level > 700;
+                """.formatted(WATERMARK_DELAY_MS);
     }
 
     int count() {
@@ -138,12 +151,15 @@ final class WarmUpQueries {
         parts += added;
         return added == 0
                 ? replaceOne()
-                : KINDS.stream()
-                        .flatMap(kind ->
-                                Collections.nCopies((kind.count() * added + FIRST_PART - 1) / FIRST_PART, kind)
-                                        .stream())
-                        .map(kind -> create("q" + count++, kind))
-                        .collect(Collectors.joining(";", parts == FIRST_PART ? tableAndJoins() : "", ""));
+                : (parts == FIRST_PART ? tableAndJoins() : "") + String.join(";", standing(added));
+    }
+
+    private List<String> standing(int partsOfEach) {
+        return KINDS.stream()
+                .flatMap(kind ->
+                        Collections.nCopies((kind.count() * partsOfEach + FIRST_PART - 1) / FIRST_PART, kind).stream())
+                .map(kind -> create("q" + count++, kind))
+                .toList();
     }
 
     /** They come last, since a cluster that has no table takes shorter paths. */
@@ -199,7 +215,7 @@ final class WarmUpQueries {
                         .matcher(kind.sql())
                         .replaceAll(unused -> AGGREGATES.get(random.nextInt(AGGREGATES.size())))
                         .replace("#", Integer.toString(random.nextInt(kind.keys())))
-                        .replace("~", Integer.toString(2 + random.nextInt(40)))
+                        .replace("~", Integer.toString(2 + random.nextInt(1 + random.nextInt(40))))
                         .replace("?", Double.toString(random.nextInt(200) / 10.0));
     }
 }

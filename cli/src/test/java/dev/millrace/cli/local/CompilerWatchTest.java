@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 class CompilerWatchTest {
     private long nowMs;
     private long compilingMs;
-    private final CompilerWatch watch = new CompilerWatch(CompilerWatch.QUEUED_SHARE, () -> nowMs, () -> compilingMs);
+    private final CompilerWatch watch = new CompilerWatch(() -> nowMs, () -> compilingMs);
 
     @Test
     void onlyAWholeQuietSpellAfterTheFirstCallEndsIt() {

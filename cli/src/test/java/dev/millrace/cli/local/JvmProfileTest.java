@@ -24,6 +24,16 @@ class JvmProfileTest {
     }
 
     @Test
+    void aNodeWithACoreOfItsOwnWarmsUpAndIsOptimisedHoweverManyThereAre() {
+        List<String> flags = JvmProfile.onACoreEach(24, 128 * GIB, List.of()).flags();
+        assertThat(flags)
+                .contains("-XX:ActiveProcessorCount=1")
+                .noneMatch(flag -> flag.contains(NodeMain.WARM_UP_MS) || flag.contains("TieredStopAtLevel"));
+        assertThat(List.of(flags, JvmProfile.alone(1, 2 * GIB, 3 * GIB, List.of())))
+                .allMatch(each -> each.contains("-XX:+UseG1GC"));
+    }
+
+    @Test
     void manyNodesOrLittleMemoryGiveTheSmallProfile() {
         assertThat(JvmProfile.choose(100, 32, 128 * GIB, List.of()).flags()).contains("-XX:+UseSerialGC");
         assertThat(JvmProfile.choose(3, 32, GIB, List.of()).flags()).contains("-XX:+UseSerialGC");

@@ -22,17 +22,16 @@ class ThrowawayClusterTest {
 
     @Test
     void itTakesTheWarmUpLoadAndLeavesNothingBehind() {
-        AtomicInteger rounds = new AtomicInteger();
         AtomicInteger queries = new AtomicInteger();
 
-        Optional<Throwable> failure = ThrowawayCluster.use(null, cluster -> {
+        Optional<Throwable> failure = ThrowawayCluster.use(3, null, cluster -> {
             urls.addAll(cluster.urls());
             try (MillraceClient client = MillraceClient.connect(urls)) {
                 // So many rounds have each kind of fault.
                 WarmUpLoad.run(
                         cluster,
                         Duration.ofMinutes(5),
-                        () -> rounds.incrementAndGet() <= 650 || countQueries(client) <= 1_000);
+                        sent -> sent <= 650 * WarmUpSenders.SENDS_IN_ROUND || countQueries(client) <= 1_000);
                 queries.set(countQueries(client));
             }
         });
@@ -46,7 +45,7 @@ class ThrowawayClusterTest {
     void aFailureIsReportedAndLeavesNothingBehind() {
         RuntimeException thrown = new IllegalStateException();
 
-        Optional<Throwable> failure = ThrowawayCluster.use(null, cluster -> {
+        Optional<Throwable> failure = ThrowawayCluster.use(3, null, cluster -> {
             urls.addAll(cluster.urls());
             throw thrown;
         });

@@ -27,6 +27,7 @@ final class CopySigns {
 
     /** Beside a witness this is its twin, under a name that the release before passes over. */
     static final String DRAFT = "witness.draft";
+
     private static final long TIMES_OF_A_WRITE_WITHIN_MS = 10;
 
     /** So that a copy which is made at once has another time, however coarse the file system's are. */

@@ -29,12 +29,16 @@ public final class QuietThreads {
 
     /** Returns when the work does. Neither it nor any thread that it starts logs anything, and all of them give way to other threads. */
     public static void run(Runnable work) {
-        CompletableFuture.runAsync(
-                        () -> {
-                            QUIET.set(true);
-                            work.run();
-                        },
-                        task -> new Thread(GROUP, task, GROUP.getName()).start())
-                .join();
+        start(work).join();
+    }
+
+    /** The same, without waiting. */
+    public static CompletableFuture<Void> start(Runnable work) {
+        return CompletableFuture.runAsync(
+                () -> {
+                    QUIET.set(true);
+                    work.run();
+                },
+                task -> new Thread(GROUP, task, GROUP.getName()).start());
     }
 }
