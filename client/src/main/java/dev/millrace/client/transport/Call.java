@@ -1,5 +1,7 @@
 package dev.millrace.client.transport;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.wire.Bytes;
@@ -28,6 +30,13 @@ final class Call {
     private static final long LOSER_TIMEOUT_MS = 1000;
 
     private static final long LEAST_RECHECK_MS = 20;
+    private static final long LOOK_GAP_MS = 4;
+
+    /** A producer with more than this under way is behind, and copying them all would not help it. */
+    private static final int MOST_RACED_TOGETHER = 32;
+
+    /** Checking and copying a body takes about this part of its allowance. */
+    private static final int ALLOWANCES_IN_A_RACE = 4;
 
     private final Route route;
     private final Dispatcher dispatcher;
@@ -37,6 +46,10 @@ final class Call {
     private final long startedAtMs = Dispatcher.nowMs();
     private final long givenAtMs;
     private final long allowanceMs;
+
+    /** Only records take so even a time that a late reply means a stall. */
+    private final boolean races;
+
     private final List<Attempt> open = new ArrayList<>(2);
     private final Set<Node> tried = new HashSet<>(4);
     private @Nullable Future<?> timer;
@@ -64,6 +77,7 @@ final class Call {
         this.reply = reply;
         dispatcher = route.dispatcher();
         allowanceMs = request.body().length() / policy.bytesPerMs();
+        races = route.hasChoice() && request.number() != null && request.path().startsWith(Request.streamPath(""));
     }
 
     /** Only a numbered request may join a chain. */
@@ -82,6 +96,7 @@ final class Call {
     }
 
     private void onTimer() {
+        boolean isLed = awaitsPredecessor;
         awaitsPredecessor = false;
         if (reply.isDone()) {
             endTurn();
@@ -96,16 +111,16 @@ final class Call {
         } else if (open.isEmpty()) {
             sendOrWait();
         } else if (request.isRepeatable() && finalRefusal == null) {
-            considerHedge();
+            considerCopy(isLed);
         } else {
             wakeIn(remainingMs());
         }
     }
 
-    /** A follower that went round the nodes by itself would only part from its predecessor. */
+    /** A follower that went round the nodes by itself would only part from its predecessor. So it takes that one along, or waits for it. */
     private void sendOrWait() {
         Node best = predecessor() == null ? null : route.best(node -> false);
-        if (best != null && !mayGoTo(best)) {
+        if (best != null && !mayGoTo(best) && !Objects.requireNonNull(predecessor()).raceAt(best)) {
             awaitsPredecessor = true;
             wakeIn(remainingMs());
             // The predecessor may need it.
@@ -156,16 +171,71 @@ final class Call {
         open.add(attempt);
         attempt.start(dispatcher, ATTEMPT_TIMEOUT_MS + 10 * allowanceMs);
         // A copy may have gone to a node that failed with the first.
-        wakeIn(dispatcher.hedging().delayMs()
+        attempt.hedgeAtMs = attempt.sentAtMs + dispatcher.hedging().delayMs()
                         / (open.size() > 1
                                         && node.silentForMs()
                                                 > dispatcher.hedging().delayMs() / 2
                                 ? 2
                                 : 1)
-                + allowanceMs);
+                + allowanceMs;
+        long waitMs = attempt.hedgeAtMs - attempt.sentAtMs;
+        wakeIn(races ? Math.min(waitMs, doubtMs()) : waitMs);
         if (link != null) {
             link.wakeNext();
         }
+    }
+
+    private long doubtMs() {
+        return dispatcher.hedging().doubtMs() + allowanceMs / ALLOWANCES_IN_A_RACE;
+    }
+
+    /** A race goes round a node that stands still, early and within a budget. A hedge goes round one that has failed, or lost the request.
+     *
+     * @param isLed its predecessor has gone ahead */
+    private void considerCopy(boolean isLed) {
+        Attempt latest = open.get(open.size() - 1);
+        if (races && open.stream().allMatch(attempt -> attempt.node.stalls().isStandingStill())) {
+            Node rival = route.rival(node -> attemptAt(node) != null);
+            if (rival != null && raceAt(rival)) {
+                return;
+            }
+        } else if (races) {
+            open.forEach(attempt -> dispatcher.lookForStall(attempt.node));
+        }
+        long leftMs = latest.hedgeAtMs - Dispatcher.nowMs();
+        if (leftMs <= 0 || isLed || failures > 0) {
+            considerHedge();
+        } else {
+            wakeIn(races ? Math.min(LOOK_GAP_MS, leftMs) : leftMs);
+        }
+    }
+
+    /** Sends copies of this request and of those that it follows, in order, unless the node has them. It sends all or none. */
+    private boolean raceAt(Node rival) {
+        Deque<Call> lacking = new ArrayDeque<>();
+        long bytes = 0;
+        for (Call call = this; call != null && call.attemptAt(rival) == null; call = call.predecessor()) {
+            if (!call.mayBeCopied() || lacking.size() == MOST_RACED_TOGETHER) {
+                return false;
+            }
+            lacking.addFirst(call);
+            bytes += call.request.body().length();
+        }
+        if (lacking.isEmpty()
+                || !lacking.getFirst().mayGoTo(rival)
+                || rival.health() != Node.Health.WELL
+                || rival.backlogMs() > dispatcher.hedging().delayMs()
+                || !dispatcher.raceBudget().tryToSpend(lacking.size(), bytes)) {
+            return false;
+        }
+        lacking.forEach(call -> call.awaitsPredecessor = false);
+        lacking.forEach(call -> call.sendTo(rival));
+        return true;
+    }
+
+    /** One that has been refused is for its node to take when it can. */
+    private boolean mayBeCopied() {
+        return !open.isEmpty() && open.size() < MOST_AT_ONCE && failures == 0 && finalRefusal == null && !reply.isDone();
     }
 
     /**
@@ -194,7 +264,10 @@ final class Call {
             sendTo(other);
         } else {
             // Checks thin out with age, or their cost alone could keep a backlog from clearing.
-            wakeIn(Math.max(LEAST_RECHECK_MS, (Dispatcher.nowMs() - open.get(0).sentAtMs) / 4));
+            long nowMs = Dispatcher.nowMs();
+            long gapMs = Math.max(LEAST_RECHECK_MS, (nowMs - open.get(0).sentAtMs) / 4);
+            open.get(open.size() - 1).hedgeAtMs = nowMs + gapMs;
+            wakeIn(races && gapMs == LEAST_RECHECK_MS ? LOOK_GAP_MS : gapMs);
         }
     }
 
@@ -344,14 +417,22 @@ final class Call {
         /** The predecessor's attempt at the same node. It is let go at the end, or each attempt would keep all the earlier bodies. */
         private @Nullable Attempt lead;
 
+        private long hedgeAtMs;
+
+        /** It is then sent even if another node has answered, or this one would hold its follower back to wait for it. */
+        private boolean isFollowed;
+
         Attempt(Node node, Request sent, @Nullable Attempt lead) {
             super(node, sent.by(habits()));
             this.lead = lead;
+            if (lead != null) {
+                lead.isFollowed = true;
+            }
         }
 
         @Override
         public boolean stillWaiting() {
-            return super.stillWaiting() && !reply.isDone();
+            return super.stillWaiting() && (isFollowed || !reply.isDone());
         }
 
         @Override
@@ -392,11 +473,9 @@ final class Call {
             if (reply.isDone()) {
                 return;
             }
-            dispatcher
-                    .hedging()
-                    .onReply(
-                            Math.max(0, Dispatcher.nowMs() - sentAtMs - allowanceMs),
-                            request.body().length());
+            long tookMs = Math.max(0, Dispatcher.nowMs() - sentAtMs - allowanceMs);
+            dispatcher.hedging().onReply(tookMs, request.body().length());
+            dispatcher.raceBudget().onServed(request.body().length());
             String next = nextNode();
             if (next != null && policy.spreads()) {
                 route.follow(next);

@@ -87,6 +87,10 @@ final class ConnectionPool {
         }
     }
 
+    boolean isEmpty() {
+        return size == 0;
+    }
+
     int idleCount() {
         return idle.size();
     }

@@ -1,5 +1,7 @@
 package dev.millrace.client.transport;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Invariants;
 import dev.millrace.records.MillraceException;
@@ -35,18 +37,24 @@ public final class Dispatcher {
     /** Netty's default is a second, in which a busy client would take replies that it has not read for silence. */
     private static final long TASKS_BETWEEN_READS_MS = 5;
 
+    private static final long OWN_STALL_MS = 5;
+
+    private final Dispatcher host;
     private final EventLoop loop;
     private final Map<Node, ConnectionPool> pools = new HashMap<>();
     private final Hedging hedging;
+    private final RaceBudget raceBudget;
     private final RecentServers servers;
     private final Witness witness;
     private final Set<CompletableFuture<?>> unfinished;
     private final AtomicBoolean closed;
     private final int connectionBudget;
+    private @Nullable Dispatcher prober;
     private int openConnections;
     private boolean sweepIsComing;
 
     Dispatcher(String threadName, int connectionBudget) {
+        host = this;
         loop = new SingleThreadIoEventLoop(
                 null,
                 new DefaultThreadFactory(threadName, true),
@@ -55,6 +63,7 @@ public final class Dispatcher {
                 RejectedExecutionHandlers.reject(),
                 TASKS_BETWEEN_READS_MS);
         hedging = new Hedging();
+        raceBudget = new RaceBudget();
         servers = new RecentServers();
         witness = new Witness();
         unfinished = ConcurrentHashMap.newKeySet();
@@ -64,8 +73,10 @@ public final class Dispatcher {
 
     /** Another set of connections on the same thread. It is closed with its host. */
     Dispatcher(Dispatcher host, int connectionBudget) {
+        this.host = host;
         loop = host.loop;
         hedging = host.hedging;
+        raceBudget = host.raceBudget;
         servers = host.servers;
         witness = host.witness;
         unfinished = host.unfinished;
@@ -140,6 +151,10 @@ public final class Dispatcher {
         return hedging;
     }
 
+    RaceBudget raceBudget() {
+        return raceBudget;
+    }
+
     RecentServers servers() {
         return servers;
     }
@@ -189,19 +204,67 @@ public final class Dispatcher {
     }
 
     /** Tells a node that is stuck from one that only waits on others: the second answers a probe at once. */
-    void probeIfDue(Node unwell) {
-        if (!unwell.claimProbe()) {
+    void probeIfDue(Node node) {
+        if (node.claimProbe()) {
+            probe(node, node::onProbed);
+        } else if (node.stalls().isWatched()) {
+            lookForStall(node);
+        }
+    }
+
+    /**
+     * Opens connections before they are needed, since many producers' first requests would otherwise all wait for theirs. A node keeps only a
+     * connection that has asked something, so each carries a probe. A producer's first rows go beside a request for their columns.
+     */
+    void connectTo(Node node) {
+        if (poolFor(node).isEmpty() && node.health() == Node.Health.WELL) {
+            probe(node, found -> {});
+            probe(node, found -> {});
+        }
+    }
+
+    /** These probes are many, so they keep to connections of their own, which are then open already. */
+    void lookForStall(Node node) {
+        if (node.health() != Node.Health.WELL || node.silentForMs() < Stalls.PROBE_GAP_MS || !node.stalls().claimProbe(nowMs())) {
             return;
         }
-        new Exchange(unwell, PROBE) {
+        if (host.prober == null) {
+            host.prober = new Dispatcher(host, host.connectionBudget);
+        }
+        AtomicBoolean isOver = new AtomicBoolean();
+        host.prober.probe(node, found -> {
+            isOver.set(true);
+            node.stalls().onProbed(nowMs());
+            if (found == Node.Health.SILENT) {
+                node.onSilent();
+            }
+        });
+        countOverdue(node, isOver);
+    }
+
+    /** A step in which this thread stood still itself does not count, nor one in which the node answered anything else. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The timer is short.
+    private void countOverdue(Node node, AtomicBoolean isOver) {
+        long stepMs = node.stalls().stepMs();
+        long dueAtMs = nowMs() + stepMs;
+        schedule(stepMs, () -> {
+            boolean counts = nowMs() - dueAtMs <= OWN_STALL_MS && node.silentForMs() >= stepMs;
+            if (!isOver.get() && (!counts || node.stalls().onOverdue(nowMs()))) {
+                countOverdue(node, isOver);
+            }
+        });
+    }
+
+    private void probe(Node probed, Consumer<Node.Health> then) {
+        new Exchange(probed, PROBE) {
             @Override
             void onReply(int httpStatus, Bytes replyBody) {
-                node.onProbed(httpStatus == 200 ? Node.Health.WELL : Node.Health.AILING);
+                then.accept(httpStatus == 200 ? Node.Health.WELL : Node.Health.AILING);
             }
 
             @Override
             void onNoReply(String reason, boolean mayHaveArrived) {
-                node.onProbed(Node.Health.SILENT);
+                then.accept(Node.Health.SILENT);
             }
         }.startAtOnce(this, PROBE_TIMEOUT_MS);
     }

@@ -1,5 +1,6 @@
 package dev.millrace.client.transport;
 
+import io.netty.util.AsciiString;
 import dev.millrace.records.Hindsight;
 import dev.millrace.records.wire.Bytes;
 import io.netty.buffer.ByteBuf;
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One request to one node, whose whole reply is gathered in memory. */
 abstract class Exchange implements ConnectionPool.Waiter, Connection.Receiver {
+    private static final AsciiString BACKLOG_MS = AsciiString.cached("Backlog-Ms");
+
     final Node node;
 
     private final ByteArrayOutputStream body = new ByteArrayOutputStream(128);
@@ -106,6 +109,10 @@ abstract class Exchange implements ConnectionPool.Waiter, Connection.Receiver {
     public final void onHead(HttpResponse head) {
         status = head.status().code();
         nextNode = head.headers().get("Next-Node");
+        Integer backlogMs = head.headers().getInt(BACKLOG_MS);
+        if (backlogMs != null) {
+            node.onBacklog(backlogMs);
+        }
         lostSince = head.headers().get(Hindsight.LOST_SINCE);
     }
 

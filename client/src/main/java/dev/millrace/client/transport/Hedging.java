@@ -5,6 +5,7 @@ public final class Hedging {
     private static final long LEAST_DELAY_MS = 30;
     private static final long GREATEST_DELAY_MS = 2000;
     private static final double USUAL_REPLIES_TO_WAIT = 2;
+    private static final double USUAL_REPLIES_TO_DOUBT = 1.2;
     private static final int REPLIES_REMEMBERED = 100;
     /** Requests that were passed over may be copied up to this part of what is served, and so much can be saved up. */
     private static final int SERVED_FOR_EACH_COPIED = 50;
@@ -26,6 +27,11 @@ public final class Hedging {
 
     public long delayMs() {
         return Math.max(LEAST_DELAY_MS, Math.min(GREATEST_DELAY_MS, (long) (USUAL_REPLIES_TO_WAIT * usualReplyMs)));
+    }
+
+    /** After this long its node is asked whether it runs. That is cheap, so a fifth of the replies or so may take longer. */
+    public long doubtMs() {
+        return Math.max(LEAST_DELAY_MS / 2, Math.min(GREATEST_DELAY_MS, (long) (USUAL_REPLIES_TO_DOUBT * usualReplyMs)));
     }
 
     public void onReply(long tookMs, long requestBytes) {

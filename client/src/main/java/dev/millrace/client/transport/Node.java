@@ -22,6 +22,7 @@ final class Node {
     private final URI url;
     private final Security security;
     private final Service service = new Service();
+    private final Stalls stalls = new Stalls();
     private final AtomicBoolean probing = new AtomicBoolean();
     private volatile Health health = Health.WELL;
     private volatile boolean isOnlySuspected;
@@ -30,6 +31,7 @@ final class Node {
     private volatile boolean runsPipelines;
     private volatile long heardAtMs = Long.MIN_VALUE / 2;
     private volatile long clockLeadMs;
+    private volatile long backlogMs;
     private volatile long probedAtMs;
     private volatile long nextProbeAtMs = Long.MIN_VALUE / 2;
 
@@ -87,7 +89,21 @@ final class Node {
 
     void onHeard() {
         everAnswered = true;
+        stalls.onHeard();
         heardAtMs = Dispatcher.nowMs();
+    }
+
+    Stalls stalls() {
+        return stalls;
+    }
+
+    /** The delay that it last said a new request would meet. */
+    long backlogMs() {
+        return backlogMs;
+    }
+
+    void onBacklog(long delayMs) {
+        backlogMs = delayMs;
     }
 
     Service service() {

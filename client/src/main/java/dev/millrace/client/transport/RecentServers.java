@@ -1,27 +1,38 @@
 package dev.millrace.client.transport;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The nodes that served one thread's last few requests. When a rack fails, these are the only ones known to have outlived it. */
+/** The nodes that have lately served one thread's requests. They are warm, and when a rack fails they are the only ones known to have outlived it. */
 final class RecentServers {
-    private final @Nullable Node[] ring = new Node[16];
-    private int next;
+    private static final int MOST = 32;
 
+    private final List<Node> nodes = new ArrayList<>();
+
+    /** A newcomer takes the place of the one that has been idle longest. */
     void add(Node node) {
-        ring[next] = node;
-        next = (next + 1) % ring.length;
-    }
-
-    /** Callers with different turns find different ones. */
-    @Nullable
-    Node find(int turn, Predicate<Node> suits) {
-        for (int step = 0; step < ring.length; step++) {
-            Node node = ring[(turn + step) % ring.length];
-            if (node != null && suits.test(node)) {
-                return node;
+        if (nodes.contains(node)) {
+            return;
+        }
+        if (nodes.size() < MOST) {
+            nodes.add(node);
+            return;
+        }
+        int idlest = 0;
+        for (int place = 1; place < MOST; place++) {
+            if (nodes.get(place).service().servedAtMs() < nodes.get(idlest).service().servedAtMs()) {
+                idlest = place;
             }
         }
-        return null;
+        nodes.set(idlest, node);
+    }
+
+    /** Callers with different turns are spread evenly over those that suit. */
+    @Nullable
+    Node find(int turn, Predicate<Node> suits) {
+        List<Node> suiting = nodes.stream().filter(suits).toList();
+        return suiting.isEmpty() ? null : suiting.get(turn % suiting.size());
     }
 }

@@ -18,7 +18,7 @@ public final class Route {
     private final int standIn;
     private final Turns turns = new Turns();
     private Node home;
-    /** The last node other than the home that served it. */
+    /** Where it goes while its home is unfit. */
     private @Nullable Node refuge;
 
     private boolean knowsNamedNodes = true;
@@ -36,6 +36,13 @@ public final class Route {
         return dispatcher;
     }
 
+    /** Safe from any thread. A lone address may be a balancer's, which connects to a node only for each request. */
+    public void connect() {
+        if (hasChoice()) {
+            dispatcher.execute(() -> dispatcher.connectTo(home));
+        }
+    }
+
     /** For a request that leaves now. It is 0 if there is nothing to tell. */
     long ageToTell(long givenAtMs, long nowMs) {
         if (nowMs - givenAtMs < LEAST_TOLD_AGE_MS || nowMs - ageToldAtMs < AGE_TOLD_EVERY_MS) {
@@ -49,9 +56,47 @@ public final class Route {
         return turns;
     }
 
-    /** The healthiest node that is not excluded, or null if all are. Unwell nodes that it passes get probed. */
+    /** The healthiest node that is not excluded, or null if all are. One that keeps stalling is left if another has time. */
     @Nullable
     Node best(Predicate<Node> excluded) {
+        Node best = healthiest(excluded);
+        return best == null || !best.stalls().isAvoided() ? best : Objects.requireNonNullElse(rival(excluded), best);
+    }
+
+    /** A steady node that has time, for what another is too slow to take. It becomes the refuge. */
+    @Nullable
+    Node rival(Predicate<Node> excluded) {
+        long delayMs = dispatcher.hedging().delayMs();
+        if (isSteady(home) && !excluded.test(home)) {
+            return home;
+        }
+        if (refuge != null && isSteady(refuge) && refuge.backlogMs() <= 2 * delayMs && !excluded.test(refuge)) {
+            return refuge;
+        }
+        Predicate<Node> suits = node ->
+                isSteady(node) && !node.stalls().isWatched() && node.backlogMs() <= delayMs / 2 && !excluded.test(node);
+        long sinceMs = Dispatcher.nowMs() - 2 * delayMs;
+        Node rival = dispatcher
+                .servers()
+                .find(standIn, suits.and(node -> node.service().hasServedSince(sinceMs) && nodes.contains(node)));
+        if (rival == null) {
+            rival = healthiest(suits.negate());
+        }
+        refuge = rival == null ? refuge : rival;
+        return rival;
+    }
+
+    private static boolean isSteady(Node node) {
+        return node.health() == Node.Health.WELL && !node.stalls().isAvoided();
+    }
+
+    /** Whether there is anywhere else to send to. */
+    boolean hasChoice() {
+        return nodes.size() > 1;
+    }
+
+    /** Unwell nodes that it passes get probed. */
+    private @Nullable Node healthiest(Predicate<Node> excluded) {
         Node best = null;
         for (int step = -2; step < nodes.size(); step++) {
             Node node = step == -1 && refuge != null
@@ -91,7 +136,7 @@ public final class Route {
 
     void onServedBy(Node node) {
         dispatcher.servers().add(node);
-        refuge = node == home ? refuge : node;
+        refuge = node == home || (refuge != null && isSteady(refuge)) ? refuge : node;
     }
 
     /** The best node not yet in {@code tried}, which it joins. Once all have been tried, a new round begins. */
@@ -134,7 +179,12 @@ public final class Route {
                 .findFirst()
                 .orElse(null);
         knowsNamedNodes = named != null;
-        if (named != null && named.health() == Node.Health.WELL) {
+        if (named == null) {
+            return;
+        }
+        dispatcher.probeIfDue(named);
+        if (isSteady(named)) {
+            refuge = refuge == named ? home : refuge;
             home = named;
         }
     }

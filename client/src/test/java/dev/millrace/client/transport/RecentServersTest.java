@@ -38,6 +38,25 @@ class RecentServersTest {
         assertThat(route.bestSince(50, home::equals)).isSameAs(nodes.get(1));
     }
 
+    @Test
+    void aHomeThatStandsStillIsLeftForAWarmNodeUntilItIsHeard() {
+        serve(nodes.get(2), Dispatcher.nowMs() + 60_000);
+        home.stalls().onOverdue(0);
+        assertThat(route.best(node -> false)).isSameAs(nodes.get(2));
+
+        home.onHeard();
+        assertThat(route.best(node -> false)).isSameAs(home);
+    }
+
+    @Test
+    void butNotForNodesThatAreBusy() {
+        nodes.forEach(node -> node.onBacklog(500));
+        serve(nodes.get(2), Dispatcher.nowMs() + 60_000);
+        home.stalls().onOverdue(0);
+
+        assertThat(route.best(node -> false)).isSameAs(home);
+    }
+
     private void serve(Node node, long sentAtMs) {
         node.service().onServed(sentAtMs, sentAtMs + 10);
         dispatcher.servers().add(node);
