@@ -1,5 +1,7 @@
 package dev.millrace.cluster.routing;
 
+import java.util.HashMap;
+import java.util.Map;
 import dev.millrace.cluster.admission.Admission;
 import dev.millrace.cluster.admission.RequestMemory;
 import dev.millrace.cluster.log.HoldUps;
@@ -50,6 +52,8 @@ public final class Entrance {
     /** For so long after a 429, those that would rather be refused than late keep to it until none is under way. */
     private static final long OVERLOAD_LASTS_MS = 1000;
 
+    private static final long FULL_MEMORY_MS = 5000;
+
     private static final Leg FROM_CLIENT = new Leg(Reason.HOME, Homes.NO_TAG, 0, "", 0);
 
     private final String address;
@@ -60,11 +64,15 @@ public final class Entrance {
     private final LocalEntry local;
     private final RequestMemory memory;
     private final Homes homes;
-    private final PeerDelays peers;
+    private final PeerHealth peers;
     private final Producers producers;
     private final Occupancy occupancy;
     private final Router router;
     private final Forwarding forwarding;
+
+    /** By address, until when a peer is taken to have no room on its disk. Never iterated. */
+    private final Map<String, Long> fullUntilMs = new HashMap<>();
+
     private long overloadedUntilMs = Long.MIN_VALUE;
     private long rowsRunHere;
     private long rowsRoutedOn;
@@ -86,10 +94,10 @@ public final class Entrance {
         clock = environment.clock();
         loop = environment.loop();
         homes = new Homes(ticks.view(), address);
-        peers = new PeerDelays(environment.clock(), messenger.health(), local::copyDelayMs);
+        peers = messenger.health();
         occupancy = new Occupancy(clock, environment.cpuCount());
         producers = new Producers(environment, homes, occupancy);
-        router = rule.apply(new Router.Context(environment, messenger, ticks, homes, peers, occupancy, local::delayMs));
+        router = rule.apply(new Router.Context(environment, messenger, ticks, homes, this::delayAt, occupancy, local::delayMs));
         forwarding = new Forwarding(environment, messenger, ticks, this::route);
     }
 
@@ -121,11 +129,24 @@ public final class Entrance {
 
     private Supplier<Advice> route(Ingest request, Leg leg, CompletableFuture<Ack> reply) {
         if (leg.reason() == Reason.SPILL) {
-            peers.onSpillFrom(leg.sender(), leg.senderDelayMs());
+            peers.onRelieved(leg.sender(), leg.senderDelayMs());
         }
         Arrival arrival = new Arrival(leg, request, reply);
         arrival.begin(request);
         return arrival;
+    }
+
+    private double delayAt(String peer) {
+        return isFull(peer) ? SILENT_DELAY_MS : peers.workDelayMs(peer, local.copyDelayMs());
+    }
+
+    /** Whether it has stopped answering, is far slower than the others, or has just had no room on its disk. */
+    private boolean isUnfit(Member peer) {
+        return isFull(peer.address()) || peers.untoldDelayMs(peer.address(), local.copyDelayMs()) > PeerHealth.SLACK_MS;
+    }
+
+    private boolean isFull(String peer) {
+        return clock.steadyMs() < fullUntilMs.getOrDefault(peer, Long.MIN_VALUE);
     }
 
     private double weightOf(Ingest request) {
@@ -166,12 +187,14 @@ public final class Entrance {
             if (producer != null) {
                 producer.hearTag(leg.tag());
             }
+            boolean followsAnother = number != null && number.after().isPresent();
             job = new Router.Job(
                     producer == null ? leg.tag() : producer.tag(),
                     leg.hops(),
                     local.delayMs(),
                     local.blame(),
-                    local.isSlight(request));
+                    local.isSlight(request),
+ producer != null && producer.follows() && leg.hops() == 0 && (followsAnother || !local.copiesSlowly()));
         }
 
         @Override
@@ -294,7 +317,7 @@ public final class Entrance {
             long nowMs = clock.steadyMs();
             boolean isInOverload = !request.client().prefersToWait() && nowMs < overloadedUntilMs;
             return (nowMs - way.sinceMs() < LEAST_STAY_MS || isInOverload)
-                    && (to == null ? !local.isDiskFull() : mayPass(request) && !peers.isLate(to.address()));
+                    && (to == null ? !local.isDiskFull() : mayPass(request) && !isUnfit(to));
         }
 
         private void go(Ingest request, Way way) {
@@ -340,14 +363,14 @@ public final class Entrance {
         private @Nullable Member takerOf(Producer sent) {
             String elsewhere = sent.elsewhere();
             Member taker = elsewhere == null ? null : ticks.view().member(elsewhere);
-            return taker != null && homes.isSound(taker) && !peers.isLate(taker.address()) ? taker : null;
+            return taker != null && homes.isSound(taker) && !isUnfit(taker) ? taker : null;
         }
 
         /** The next in order of id, so that the producers of several full nodes do not all meet on one. */
         private @Nullable Member nodeWithRoom() {
             int own = Objects.requireNonNull(ticks.self()).id();
             return homes.sound().stream()
-                    .filter(member -> member.id() != own && !peers.isLate(member.address()))
+                    .filter(member -> member.id() != own && !isUnfit(member))
                     .min(Comparator.comparingInt(member -> Math.floorMod(member.id() - own, Integer.MAX_VALUE)))
                     .orElse(null);
         }
@@ -358,7 +381,7 @@ public final class Entrance {
 
         private void pass(Ingest request, Member self, Member to, Reason reason) {
             long bytes = memoryFor(request);
-            PeerDelays.Outcome outcome = peers.onSent(to.address());
+            PeerHealth.Errand errand = peers.onWorkSent(to.address());
             CompletableFuture<Ack> passed = new CompletableFuture<>();
             loop.whenDone(passed, (ack, failure) -> {
                 noteOverload(failure);
@@ -366,7 +389,7 @@ public final class Entrance {
                     reply.complete(ack);
                 } else if (failure instanceof MillraceException refusal && refusal.code() == ErrorCode.DISK_FULL) {
                     // Nothing was applied, and this node may have room.
-                    peers.onDiskFull(to.address());
+                    fullUntilMs.put(to.address(), clock.steadyMs() + FULL_MEMORY_MS);
                     take(request);
                 } else {
                     reply.completeExceptionally(failure);
@@ -381,7 +404,7 @@ public final class Entrance {
                     answer -> {
                         memory.giveBack(bytes);
                         Ack ack = answer == null ? null : answer.ack();
-                        outcome.settle(
+                        errand.settle(
                                 ack != null,
                                 answer == null
                                         ? SILENT_DELAY_MS

@@ -135,7 +135,7 @@ final class HomeSearch {
             Heard last = heard.get(address);
             double share = last == null || nowMs() - last.atMs() > ANSWER_HOLDS_MS ? 0 : last.share();
             return share + occupancy.shareOf(move.cores()) <= mostShareAt(rank)
-                    && node.peers().expectedMs(address) <= mostDelayMs;
+                    && node.peerDelayMs().applyAsDouble(address) <= mostDelayMs;
         }
 
         private double mostShareAt(int rank) {

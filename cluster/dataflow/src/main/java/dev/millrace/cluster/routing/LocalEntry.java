@@ -65,7 +65,11 @@ public final class LocalEntry {
 
     /** See {@link Router.Job}. A small request passes the large ones in line, and its acknowledgment does not wait for their folds. */
     boolean isSlight(Ingest request) {
-        return admission.isSmallHere(request.body().length()) && log.copyDelayMs() <= PeerHealth.STUCK_MS;
+        return admission.isSmallHere(request.body().length()) && !copiesSlowly();
+    }
+
+    boolean copiesSlowly() {
+        return log.copyDelayMs() > PeerHealth.STUCK_MS;
     }
 
     /** About what a request will take of the CPU, if its rows are like those of the last few. */

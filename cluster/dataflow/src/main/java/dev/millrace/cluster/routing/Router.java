@@ -1,5 +1,6 @@
 package dev.millrace.cluster.routing;
 
+import java.util.function.ToDoubleFunction;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.ticks.Ticks;
@@ -46,10 +47,11 @@ public interface Router {
      * @param ownDelayMs how long this node expects to take over it, apart from waiting for ticks
      * @param blame from 0 to 1, how far that can be put down to the requests that it takes
      * @param isSlight passing it on would neither relieve this node nor get it acknowledged much sooner
+     * @param canMove its client goes where it is told to, and a hop would not get this one request acknowledged sooner
      */
-    record Job(int tag, int hops, double ownDelayMs, double blame, boolean isSlight) {
+    record Job(int tag, int hops, double ownDelayMs, double blame, boolean isSlight, boolean canMove) {
         public Job(int tag, int hops, double ownDelayMs, double blame) {
-            this(tag, hops, ownDelayMs, blame, false);
+            this(tag, hops, ownDelayMs, blame, false, false);
         }
     }
 
@@ -67,7 +69,7 @@ public interface Router {
             Messenger messenger,
             Ticks ticks,
             Homes homes,
-            PeerDelays peers,
+            ToDoubleFunction<String> peerDelayMs,
             Occupancy occupancy,
             DoubleSupplier ownDelayMs) {}
 }

@@ -23,6 +23,8 @@ final class SpillRule {
 
         double delayMs(Member peer);
 
+        double spareCpuShare();
+
         long nowMs();
     }
 
@@ -38,7 +40,12 @@ final class SpillRule {
 
             @Override
             public double delayMs(Member peer) {
-                return node.peers().expectedMs(peer.address());
+                return node.peerDelayMs().applyAsDouble(peer.address());
+            }
+
+            @Override
+            public double spareCpuShare() {
+                return node.messenger().headway().spareShare();
             }
 
             @Override
@@ -64,6 +71,10 @@ final class SpillRule {
         if (job.isSlight() || job.ownDelayMs() <= STUCK_MS - job.blame() * (STUCK_MS - QUICK_MS)) {
             return null;
         }
+        // A change of way waits for the request before, and costs both nodes a hop. That pays only as the start of a move.
+        if (job.canMove() && !hasLasted(job.blame() * known.spareCpuShare())) {
+            return null;
+        }
         Member best = null;
         double bestMs = Double.POSITIVE_INFINITY;
         for (Member child : known.placeIn(job.tag()).children()) {
@@ -77,7 +88,12 @@ final class SpillRule {
     }
 
     boolean keepsTaker(Job job, double takerDelayMs) {
-        return isWorthAHop(job, takerDelayMs) && slowSinceMs <= known.nowMs() - (long) ((1 - job.blame()) * LASTING_MS);
+        return isWorthAHop(job, takerDelayMs) && hasLasted(job.blame());
+    }
+
+    /** The surer it is that the delay is the producers' doing, the sooner they move. */
+    private boolean hasLasted(double blame) {
+        return slowSinceMs <= known.nowMs() - (long) ((1 - blame) * LASTING_MS);
     }
 
     /** Nodes that are all busy would only trade requests, and pay for the hops. */

@@ -26,6 +26,7 @@ class SpillRuleTest {
             Homes.placeIn(TAG, nodes, spared -> false, first.address()).children();
 
     private long nowMs;
+    private double spareCpuShare = 1;
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4, 24, 300})
@@ -101,6 +102,26 @@ class SpillRuleTest {
         assertThat(router.keepsTaker(stuck, 1)).isFalse();
     }
 
+    @Test
+    void aProducerThatCanMoveIsNotSpilledForAHiccup() {
+        SpillRule router = routerOf(first);
+        Router.Job stuck = new Router.Job(TAG, 0, 100, 0, false, true);
+        assertThat(router.choose(stuck)).isNull();
+
+        nowMs += SpillRule.LASTING_MS;
+        assertThat(router.choose(stuck)).isIn(children);
+        assertThat(router.keepsTaker(stuck, 1)).isTrue();
+    }
+
+    @Test
+    void norForABusyMomentOnceTheCoresAreFull() {
+        Router.Job busy = new Router.Job(TAG, 0, 100, 1, false, true);
+        assertThat(routerOf(first).choose(busy)).isIn(children);
+
+        spareCpuShare = 0;
+        assertThat(routerOf(first).choose(busy)).isNull();
+    }
+
     private SpillRule routerOf(Member self) {
         return new SpillRule(new SpillRule.Knowledge() {
             @Override
@@ -111,6 +132,11 @@ class SpillRuleTest {
             @Override
             public double delayMs(Member peer) {
                 return delaysMs.getOrDefault(peer, 0.0);
+            }
+
+            @Override
+            public double spareCpuShare() {
+                return spareCpuShare;
             }
 
             @Override

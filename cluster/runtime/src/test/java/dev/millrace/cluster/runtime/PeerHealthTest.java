@@ -79,6 +79,64 @@ class PeerHealthTest {
         assertThat(health.expectedDelayMs("a")).isEqualTo(150);
     }
 
+    @Test
+    void aPeerThatKeepsStallingIsSlowThoughItIsQuickBetweenItsStalls() {
+        for (int stall = 0; stall < 2; stall++) {
+            assertThat(health.isPrompt("robbed")).isTrue();
+            askBoth(2, 60);
+            for (int round = 0; round < 10; round++) {
+                askBoth(2, 2);
+            }
+        }
+        assertThat(health.isPrompt("robbed")).isFalse();
+        assertThat(health.isPrompt("steady")).isTrue();
+
+        nowMs += 2000;
+        assertThat(health.isPrompt("robbed")).isTrue();
+    }
+
+    @Test
+    void thisNodesOwnStallsAreNotHeldAgainstItsPeers() {
+        for (int stall = 0; stall < 5; stall++) {
+            askBoth(60, 60);
+            for (int round = 0; round < 10; round++) {
+                askBoth(2, 2);
+            }
+        }
+        assertThat(health.isPrompt("robbed")).isTrue();
+    }
+
+    @Test
+    void aBacklogThatAPeerToldOfFadesButNotWhileItHasWorkFromHere() {
+        health.onWorkSent("a").settle(true, 100);
+        nowMs += 40;
+        assertThat(health.expectedDelayMs("a")).isEqualTo(60);
+        assertThat(health.workDelayMs("a", 0)).isEqualTo(60);
+
+        health.onWorkSent("a");
+        assertThat(health.workDelayMs("a", 0)).isGreaterThan(100);
+    }
+
+    @Test
+    void workThatIsSentCountsAtOnceSoAnOldWordDrawsNoCrowd() {
+        health.onWorkSent("a").settle(true, 0);
+        nowMs += 1000;
+        for (int piece = 0; piece < 10; piece++) {
+            health.onWorkSent("a");
+        }
+        assertThat(health.workDelayMs("a", 0)).isGreaterThan(PeerHealth.SLACK_MS);
+    }
+
+    private void askBoth(long steadyMs, long robbedMs) {
+        health.onAsked("steady", ++calls);
+        health.onAsked("robbed", ++calls);
+        nowMs += steadyMs;
+        health.onReply("steady", calls - 1);
+        nowMs += robbedMs - steadyMs;
+        health.onReply("robbed", calls);
+        nowMs += 20;
+    }
+
     private void answer(String peer, long tookMs) {
         health.onAsked(peer, ++calls);
         nowMs += tookMs;
