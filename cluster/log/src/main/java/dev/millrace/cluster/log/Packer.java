@@ -45,6 +45,9 @@ final class Packer {
     /** In tick time. It is well past the time that copying and submitting may take. */
     private static final long DEADLINE_MS = 15_000;
 
+    /** In place of the tick that a batch is for, if it did not wait for a round. */
+    private static final long ANY_TICK = -1;
+
     private static final BitSet NO_REPEATS = new BitSet(0);
 
     private static final class OpenBatch {
@@ -90,7 +93,8 @@ final class Packer {
             boolean followsOthers,
             Function<Submission.SyncedBatch, Submission> withStamps,
             long openedAtMs,
-            long closedAtMs) {
+            long closedAtMs,
+            long forTickMs) {
         void fail(MillraceException error) {
             answers.forEach(answer -> answer.fail(error));
         }
@@ -103,10 +107,14 @@ final class Packer {
     private final Slowest slowest;
     private final Int2ObjectMap<OpenBatch> openByStream = new Int2ObjectLinkedOpenHashMap<>();
     private final SubmissionOrder order = new SubmissionOrder();
+    private final RoundLead lead = new RoundLead();
     private long fullBytes = BATCH_BYTES;
     private boolean roundComing;
     /** On the wall clock. The steady one begins its milliseconds elsewhere, so a round could leave early, and then once more. */
     private long nextRoundMs;
+
+    /** The time of the tick that the next round is for. */
+    private long nextTickMs;
 
     private long lastNumber;
 
@@ -125,12 +133,12 @@ final class Packer {
     void add(StreamInfo stream, ParsedRequest parcel) {
         if (!roundComing) {
             roundComing = true;
-            long waitMs = Math.min(nextRoundMs - clock.wallMs(), ticks.view().tickPeriodMs());
+            long waitMs = Math.min(nextRoundMs - clock.wallMs(), ticks.view().tickPeriodMs() + 1);
             if (waitMs > 0) {
                 // Behind the requests that have yet to wake the loop, so that they are in it.
-                loop.schedule(waitMs, () -> loop.execute(this::sendRound));
+                loop.schedule(waitMs, () -> loop.execute(() -> sendRound(nextTickMs)));
             } else {
-                loop.execute(this::sendRound);
+                loop.execute(() -> sendRound(ANY_TICK));
             }
         }
         OpenBatch batch = openByStream.get(stream.id());
@@ -138,7 +146,7 @@ final class Packer {
                 || !batch.hasRoomFor(parcel)
                 || batch.stream.schema().version() != stream.schema().version()) {
             if (batch != null) {
-                send(batch);
+                send(batch, ANY_TICK);
             }
             batch = new OpenBatch(stream, clock.steadyMs());
             openByStream.put(stream.id(), batch);
@@ -146,7 +154,7 @@ final class Packer {
         batch.add(parcel);
         if (batch.bytes >= fullBytes) {
             openByStream.remove(stream.id());
-            send(batch);
+            send(batch, ANY_TICK);
         }
     }
 
@@ -170,17 +178,21 @@ final class Packer {
         });
     }
 
-    private void sendRound() {
+    private void sendRound(long forTickMs) {
         roundComing = false;
         long periodMs = ticks.view().topology().tickPeriodMs();
         long nowMs = clock.wallMs();
-        nextRoundMs = nowMs + periodMs - Math.floorMod(nowMs + Muster.LEAD_MS, periodMs);
+        long leadMs = lead.ms(periodMs);
+        // The lead may have shrunk since this round was timed.
+        long fromMs = Math.max(nowMs + leadMs, Math.min(forTickMs, nowMs + periodMs / 2));
+        nextTickMs = fromMs + periodMs - Math.floorMod(fromMs, periodMs);
+        nextRoundMs = nextTickMs - leadMs;
         List<OpenBatch> batches = List.copyOf(openByStream.values());
         openByStream.clear();
-        batches.forEach(this::send);
+        batches.forEach(batch -> send(batch, forTickMs));
     }
 
-    private void send(OpenBatch batch) {
+    private void send(OpenBatch batch, long forTickMs) {
         List<ParsedRequest.Answer> answers = new ArrayList<>(batch.parcels.size());
         List<Submission.Request> requests = new ArrayList<>(batch.parcels.size());
         boolean followsOthers = false;
@@ -197,7 +209,7 @@ final class Packer {
                 followsOthers,
                 stampsOf(batch),
                 batch.openedAtMs,
-                clock.steadyMs()));
+                clock.steadyMs(), forTickMs));
     }
 
     private void send(ClosedBatch batch) {
@@ -246,6 +258,9 @@ final class Packer {
 
     /** One that was prompt can have missed its deadline only because the log's time jumped, so it is sent again as a new batch. */
     private void settle(ClosedBatch batch, long deadline, Outcome outcome) {
+        if (batch.forTickMs != ANY_TICK && outcome instanceof Outcome.Logged logged) {
+            lead.onLogged(batch.forTickMs, logged.acceptedAt() + 1, ticks.view().tickPeriodMs());
+        }
         if (outcome instanceof Outcome.Refused
                 && ticks.view().time() > deadline
                 && clock.steadyMs() - batch.closedAtMs < Patience.STALL_MS) {

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.log.batches;
 
+import dev.millrace.cluster.runtime.PeerHealth;
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Loop;
@@ -149,7 +150,9 @@ public final class Copier {
                 tried.add(next);
             }
             send(tried);
-            waitFor(messenger.health().patienceMs() + extraMs());
+            PeerHealth health = messenger.health();
+            boolean races = view.topology().active().size() > tried.size() && messenger.headway().hasSpareCpu();
+            waitFor((races ? health.shortPatienceMs() : health.patienceMs()) + extraMs());
         }
 
         /** A copy is sent again only when it is known to be lost, since a slow link would only get slower. */
