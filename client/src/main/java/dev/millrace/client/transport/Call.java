@@ -1,11 +1,11 @@
 package dev.millrace.client.transport;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.wire.Bytes;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -120,7 +120,9 @@ final class Call {
     /** A follower that went round the nodes by itself would only part from its predecessor. So it takes that one along, or waits for it. */
     private void sendOrWait() {
         Node best = predecessor() == null ? null : route.best(node -> false);
-        if (best != null && !mayGoTo(best) && !Objects.requireNonNull(predecessor()).raceAt(best)) {
+        if (best != null
+                && !mayGoTo(best)
+                && !Objects.requireNonNull(predecessor()).raceAt(best)) {
             awaitsPredecessor = true;
             wakeIn(remainingMs());
             // The predecessor may need it.
@@ -171,7 +173,8 @@ final class Call {
         open.add(attempt);
         attempt.start(dispatcher, ATTEMPT_TIMEOUT_MS + 10 * allowanceMs);
         // A copy may have gone to a node that failed with the first.
-        attempt.hedgeAtMs = attempt.sentAtMs + dispatcher.hedging().delayMs()
+        attempt.hedgeAtMs = attempt.sentAtMs
+                + dispatcher.hedging().delayMs()
                         / (open.size() > 1
                                         && node.silentForMs()
                                                 > dispatcher.hedging().delayMs() / 2
@@ -224,7 +227,7 @@ final class Call {
         if (lacking.isEmpty()
                 || !lacking.getFirst().mayGoTo(rival)
                 || rival.health() != Node.Health.WELL
-                || rival.backlogMs() > dispatcher.hedging().delayMs()
+                || rival.backlogMs() > Route.MOST_BACKLOG_OF_A_REFUGE_MS
                 || !dispatcher.raceBudget().tryToSpend(lacking.size(), bytes)) {
             return false;
         }
@@ -235,7 +238,11 @@ final class Call {
 
     /** One that has been refused is for its node to take when it can. */
     private boolean mayBeCopied() {
-        return !open.isEmpty() && open.size() < MOST_AT_ONCE && failures == 0 && finalRefusal == null && !reply.isDone();
+        return !open.isEmpty()
+                && open.size() < MOST_AT_ONCE
+                && failures == 0
+                && finalRefusal == null
+                && !reply.isDone();
     }
 
     /**
@@ -475,7 +482,7 @@ final class Call {
             }
             long tookMs = Math.max(0, Dispatcher.nowMs() - sentAtMs - allowanceMs);
             dispatcher.hedging().onReply(tookMs, request.body().length());
-            dispatcher.raceBudget().onServed(request.body().length());
+            dispatcher.raceBudget().onServed(request.body().length(), node.backlogMs());
             String next = nextNode();
             if (next != null && policy.spreads()) {
                 route.follow(next);

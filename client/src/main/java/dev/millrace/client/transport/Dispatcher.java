@@ -1,7 +1,5 @@
 package dev.millrace.client.transport;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Consumer;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Invariants;
 import dev.millrace.records.MillraceException;
@@ -26,6 +24,8 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One of the client's threads, with its connections. Its connections and timers are used only on that thread. */
 public final class Dispatcher {
@@ -225,7 +225,9 @@ public final class Dispatcher {
 
     /** These probes are many, so they keep to connections of their own, which are then open already. */
     void lookForStall(Node node) {
-        if (node.health() != Node.Health.WELL || node.silentForMs() < Stalls.PROBE_GAP_MS || !node.stalls().claimProbe(nowMs())) {
+        if (node.health() != Node.Health.WELL
+                || node.silentForMs() < Stalls.PROBE_GAP_MS
+                || !node.stalls().claimProbe(nowMs())) {
             return;
         }
         if (host.prober == null) {

@@ -1,11 +1,11 @@
 package dev.millrace.client.transport;
 
-import io.netty.util.AsciiString;
 import dev.millrace.records.Hindsight;
 import dev.millrace.records.wire.Bytes;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.HttpResponse;
+import io.netty.util.AsciiString;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.ConnectException;

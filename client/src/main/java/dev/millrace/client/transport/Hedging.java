@@ -31,7 +31,8 @@ public final class Hedging {
 
     /** After this long its node is asked whether it runs. That is cheap, so a fifth of the replies or so may take longer. */
     public long doubtMs() {
-        return Math.max(LEAST_DELAY_MS / 2, Math.min(GREATEST_DELAY_MS, (long) (USUAL_REPLIES_TO_DOUBT * usualReplyMs)));
+        return Math.max(
+                LEAST_DELAY_MS / 2, Math.min(GREATEST_DELAY_MS, (long) (USUAL_REPLIES_TO_DOUBT * usualReplyMs)));
     }
 
     public void onReply(long tookMs, long requestBytes) {

@@ -22,7 +22,8 @@ final class RecentServers {
         }
         int idlest = 0;
         for (int place = 1; place < MOST; place++) {
-            if (nodes.get(place).service().servedAtMs() < nodes.get(idlest).service().servedAtMs()) {
+            if (nodes.get(place).service().servedAtMs()
+                    < nodes.get(idlest).service().servedAtMs()) {
                 idlest = place;
             }
         }

@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One producer's or subscription's choice of node: its home while that is well, and otherwise a steady stand-in. */
 public final class Route {
+    /** A refuge is not left for the burst of work at a whole second. */
+    static final long MOST_BACKLOG_OF_A_REFUGE_MS = 3 * RaceBudget.MOST_BACKLOG_MS;
+
     private static final long LEAST_TOLD_AGE_MS = 500;
 
     /** A mark lasts for longer than this, and a node reads a head that has an age more slowly. */
@@ -66,16 +69,20 @@ public final class Route {
     /** A steady node that has time, for what another is too slow to take. It becomes the refuge. */
     @Nullable
     Node rival(Predicate<Node> excluded) {
-        long delayMs = dispatcher.hedging().delayMs();
         if (isSteady(home) && !excluded.test(home)) {
             return home;
         }
-        if (refuge != null && isSteady(refuge) && refuge.backlogMs() <= 2 * delayMs && !excluded.test(refuge)) {
+        if (refuge != null
+                && isSteady(refuge)
+                && refuge.backlogMs() <= MOST_BACKLOG_OF_A_REFUGE_MS
+                && !excluded.test(refuge)) {
             return refuge;
         }
-        Predicate<Node> suits = node ->
-                isSteady(node) && !node.stalls().isWatched() && node.backlogMs() <= delayMs / 2 && !excluded.test(node);
-        long sinceMs = Dispatcher.nowMs() - 2 * delayMs;
+        Predicate<Node> suits = node -> isSteady(node)
+                && !node.stalls().isWatched()
+                && node.backlogMs() <= RaceBudget.MOST_BACKLOG_MS
+                && !excluded.test(node);
+        long sinceMs = Dispatcher.nowMs() - 2 * dispatcher.hedging().delayMs();
         Node rival = dispatcher
                 .servers()
                 .find(standIn, suits.and(node -> node.service().hasServedSince(sinceMs) && nodes.contains(node)));

@@ -23,8 +23,15 @@ class RaceBudgetTest {
         assertThat(copies()).isLessThan(1000);
     }
 
+    @Test
+    void busyNodesEarnNothingAndSoonTakeAwayWhatWasSaved() {
+        serve(100_000);
+        IntStream.range(0, 10_000).forEach(request -> budget.onServed(BYTES, 100));
+        assertThat(copies()).isZero();
+    }
+
     private void serve(int requests) {
-        IntStream.range(0, requests).forEach(request -> budget.onServed(BYTES));
+        IntStream.range(0, requests).forEach(request -> budget.onServed(BYTES, 0));
     }
 
     private long copies() {

@@ -1,7 +1,5 @@
 package dev.millrace.cluster.routing;
 
-import java.util.HashMap;
-import java.util.Map;
 import dev.millrace.cluster.admission.Admission;
 import dev.millrace.cluster.admission.RequestMemory;
 import dev.millrace.cluster.log.HoldUps;
@@ -30,6 +28,8 @@ import dev.millrace.records.Priority;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.wire.Bytes;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -97,7 +97,8 @@ public final class Entrance {
         peers = messenger.health();
         occupancy = new Occupancy(clock, environment.cpuCount());
         producers = new Producers(environment, homes, occupancy);
-        router = rule.apply(new Router.Context(environment, messenger, ticks, homes, this::delayAt, occupancy, local::delayMs));
+        router = rule.apply(
+                new Router.Context(environment, messenger, ticks, homes, this::delayAt, occupancy, local::delayMs));
         forwarding = new Forwarding(environment, messenger, ticks, this::route);
     }
 
@@ -194,7 +195,10 @@ public final class Entrance {
                     local.delayMs(),
                     local.blame(),
                     local.isSlight(request),
- producer != null && producer.follows() && leg.hops() == 0 && (followsAnother || !local.copiesSlowly()));
+                    producer != null
+                            && producer.follows()
+                            && leg.hops() == 0
+                            && (followsAnother || !local.copiesSlowly()));
         }
 
         @Override

@@ -1,12 +1,12 @@
 package dev.millrace.cluster.routing;
 
-import java.util.function.ToDoubleFunction;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Member;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A rule for where a request runs. Each node has its own. */

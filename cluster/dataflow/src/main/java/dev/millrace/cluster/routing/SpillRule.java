@@ -71,7 +71,8 @@ final class SpillRule {
         if (job.isSlight() || job.ownDelayMs() <= STUCK_MS - job.blame() * (STUCK_MS - QUICK_MS)) {
             return null;
         }
-        // A change of way waits for the request before, and costs both nodes a hop. That pays only as the start of a move.
+        // A change of way waits for the request before, and costs both nodes a hop. That pays only as the start of a
+        // move.
         if (job.canMove() && !hasLasted(job.blame() * known.spareCpuShare())) {
             return null;
         }

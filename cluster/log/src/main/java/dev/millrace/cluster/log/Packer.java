@@ -6,7 +6,6 @@ import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.Slowest;
-import dev.millrace.cluster.ticks.Muster;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.BatchId;
 import dev.millrace.cluster.view.Member;
@@ -209,7 +208,8 @@ final class Packer {
                 followsOthers,
                 stampsOf(batch),
                 batch.openedAtMs,
-                clock.steadyMs(), forTickMs));
+                clock.steadyMs(),
+                forTickMs));
     }
 
     private void send(ClosedBatch batch) {

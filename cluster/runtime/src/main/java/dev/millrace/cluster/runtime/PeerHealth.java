@@ -188,12 +188,14 @@ public final class PeerHealth {
 
     private void noteAnyStall(Peer peer, Answer answer) {
         while (!freshAnswers.isEmpty() && answer.atMs() - freshAnswers.element().atMs() >= STALL_MS) {
-            answeredThroughMs = Math.max(answeredThroughMs, freshAnswers.remove().askedAtMs());
+            answeredThroughMs =
+                    Math.max(answeredThroughMs, freshAnswers.remove().askedAtMs());
         }
         freshAnswers.add(answer);
         if (answer.askedAtMs() <= answeredThroughMs && answer.askedAtMs() > peer.stalledUntilMs) {
             if (answer.askedAtMs() - peer.stalledUntilMs < STALLS_APART_MS) {
-                peer.stallMs.raiseTo((double) Math.min(answer.atMs() - answer.askedAtMs(), 2 * patienceMs()), answer.atMs());
+                peer.stallMs.raiseTo(
+                        (double) Math.min(answer.atMs() - answer.askedAtMs(), 2 * patienceMs()), answer.atMs());
             }
             peer.stalledUntilMs = answer.atMs();
         }

@@ -1,10 +1,10 @@
 package dev.millrace.cluster.log.batches;
 
-import dev.millrace.cluster.runtime.PeerHealth;
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.Messenger;
+import dev.millrace.cluster.runtime.PeerHealth;
 import dev.millrace.cluster.runtime.StageDelay;
 import dev.millrace.cluster.view.BatchId;
 import dev.millrace.cluster.view.ClusterView;
@@ -151,7 +151,8 @@ public final class Copier {
             }
             send(tried);
             PeerHealth health = messenger.health();
-            boolean races = view.topology().active().size() > tried.size() && messenger.headway().hasSpareCpu();
+            boolean races = view.topology().active().size() > tried.size()
+                    && messenger.headway().hasSpareCpu();
             waitFor((races ? health.shortPatienceMs() : health.patienceMs()) + extraMs());
         }
 
