@@ -138,3 +138,36 @@ def test_stated_progress_holds_the_watermark_and_late_rows_are_told(cluster: mil
 
     assert list(subscription) == []
     assert (slow.late, quick.late, [notice.count for notice in notices]) == (0, 1, [1])
+
+
+def test_a_forked_child_is_refused_its_parents_producer(nodes: LocalCluster) -> None:
+    program = """if True:
+        import os, millrace
+        cluster = millrace.connect()
+        cluster.sql("CREATE STREAM forked (n INT); CREATE QUERY forked_rows AS SELECT n FROM forked")
+        producer = cluster.producer("forked")
+        producer.append(n=1)
+        producer.flush()
+        if os.fork() == 0:
+            try:
+                producer.append(n=2)
+            except millrace.MillraceError as error:
+                print(error, flush=True)
+            with cluster.producer("forked") as own:
+                own.append(n=3)
+            cluster.sql("CREATE STREAM of_the_child (n INT)")
+            os._exit(0)
+        os.wait()
+        cluster.sql("CREATE STREAM of_the_parent (n INT)")
+    """
+    environment = os.environ | {
+        "MILLRACE_URL": ",".join(nodes.pids_by_url()),
+        "MILLRACE_TOKEN_FILE": str(nodes.token_file),
+        "MILLRACE_CA": str(nodes.ca),
+        "PYTHONPATH": os.pathsep.join(sys.path),
+    }
+    run = subprocess.run([sys.executable, "-c", program], env=environment, capture_output=True, text=True)
+    assert "make one in each process" in run.stdout
+    assert run.returncode == 0, run.stderr
+    with nodes.connect() as cluster:
+        assert rows_after_drop(cluster, "forked_rows") == [{"n": 1}, {"n": 3}]

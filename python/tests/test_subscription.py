@@ -1,3 +1,4 @@
+import contextlib
 import logging
 import re
 from pathlib import Path
@@ -7,6 +8,7 @@ import pytest
 from conftest import LocalCluster
 
 import millrace
+from millrace.cursor_file import CursorFile
 
 
 def send_apart(cluster: millrace.Cluster, stream: str, *numbers: int) -> None:
@@ -177,3 +179,10 @@ def test_the_manuals_controller_follows_what_is_raised(cluster: millrace.Cluster
 
     assert (orders[0], orders[-1]) == ({1}, {2})
     assert cluster.sql("SHOW STREAMS LIKE 'feeder_readings'")[0].rows[0]["name"] == "feeder_readings"
+
+
+def test_a_late_notice_before_any_window_is_saved(tmp_path: Path) -> None:
+    told = millrace.Cursor("told", after=0, notices_after=1_800_000_001_000)
+    with contextlib.closing(CursorFile(tmp_path / "cursor")) as file:
+        file.save([told, millrace.Cursor("untouched", after=0)])
+        assert file.load() == {"told": told}

@@ -57,7 +57,9 @@ class Cluster:
     def sql(self, statements: str) -> list[Result]:
         """Applies statements, all or none and exactly once. It gives a result for each."""
         body = statements.encode()
-        headers = {"Content-Type": "text/plain", "Producer-Id": self._id, "Producer-Seq": str(next(self._numbers))}
+        # A forked child goes on from its parent's number.
+        sender = f"{self._id}-{os.getpid()}"
+        headers = {"Content-Type": "text/plain", "Producer-Id": sender, "Producer-Seq": str(next(self._numbers))}
         patience = PATIENCE + len(body) / SQL_BYTES_PER_SECOND_OF_PATIENCE
         reply = self._call(Request("POST", "/v1/sql", patience, body, lambda: headers, writes=True))
         return [_result_of(fields) for fields in reply["results"]]

@@ -5,9 +5,11 @@ import datetime
 import itertools
 import json
 import logging
+import os
 import threading
 import time
 import uuid
+import weakref
 from collections import deque
 from dataclasses import dataclass, field
 from typing import Any
@@ -60,9 +62,10 @@ class Producer:
         self._batches: deque[_Batch] = deque()
         self._failure: UnsentRowsError | None = None
         self._has_raised = False
-        self._is_closed = False
+        self._closed_because: str | None = None
         threading.Thread(target=self._send_all, name=f"millrace producer of {stream}", daemon=True).start()
         atexit.register(self.finish)
+        _producers.add(self)
 
     def __enter__(self) -> "Producer":
         return self
@@ -105,7 +108,7 @@ class Producer:
     def close(self) -> None:
         """Waits until all rows are saved. Safe to repeat."""
         with self._lock:
-            self._is_closed = True
+            self._closed_because = "the producer is closed"
             self._changed.notify_all()
         atexit.unregister(self.finish)
         self.flush()
@@ -115,8 +118,16 @@ class Producer:
         if not self._has_raised:
             self.close()
 
+    def _disown(self) -> None:
+        """For a forked child, which has no thread to send rows. Those that are buffered are the parent's to send."""
+        self._lock = threading.Lock()
+        self._changed = threading.Condition(self._lock)
+        self._batches = deque()
+        self._failure = None
+        self._closed_because = "the producer was made before this process was forked; make one in each process"
+
     def _add(self, line: str) -> None:
-        if self._failure or self._is_closed:
+        if self._failure or self._closed_because:
             self._check_usable()
         batches = self._batches
         if not batches or batches[-1].is_sealed or batches[-1].size >= BATCH_BYTES:
@@ -129,8 +140,8 @@ class Producer:
 
     def _check_usable(self) -> None:
         self._raise_failure()
-        if self._is_closed:
-            raise MillraceError("bad_request", "the producer is closed")
+        if self._closed_because:
+            raise MillraceError("bad_request", self._closed_because)
 
     def _raise_failure(self) -> None:
         if self._failure:
@@ -162,7 +173,7 @@ class Producer:
 
     def _next_batch(self) -> _Batch | None:
         with self._lock:
-            self._changed.wait_for(lambda: self._batches or self._is_closed)
+            self._changed.wait_for(lambda: self._batches or self._closed_because)
             if not self._batches:
                 return None
             self._batches[0].is_sealed = True
@@ -194,3 +205,15 @@ class Producer:
         if self._witness is not None and now - self._acknowledged_at >= WITNESS_AFTER_SECONDS:
             headers["Witness"] = str(self._witness)
         return headers
+
+
+_producers: weakref.WeakSet[Producer] = weakref.WeakSet()
+
+
+def _disown_all() -> None:
+    for producer in _producers:
+        producer._disown()
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_disown_all)

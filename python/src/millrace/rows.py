@@ -36,6 +36,8 @@ def rows_of(rows: Rows) -> Iterator[Row]:
     if not hasattr(frame, "iloc"):
         yield from frame
         return
+    if not hasattr(frame, "columns"):
+        raise MillraceError("bad_record", "this is a Series; give a DataFrame, or its to_dict() to append")
     if not frame.columns.is_unique:
         raise MillraceError("bad_record", "the frame has two columns of one name")
     for first in range(0, len(frame), _FRAME_ROWS_AT_ONCE):
