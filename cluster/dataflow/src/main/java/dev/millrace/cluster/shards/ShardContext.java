@@ -1,5 +1,6 @@
 package dev.millrace.cluster.shards;
 
+import dev.millrace.cluster.view.Races;
 import dev.millrace.cluster.log.batches.BatchSource;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.MemoryAccount;
@@ -25,6 +26,7 @@ record ShardContext(
         Ticks ticks,
         Starts starts,
         PeerHealth health,
+        Races races,
         SharedTicks sharedTicks,
         BatchSource batches,
         TableHost tables,

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.shards;
 
+import dev.millrace.cluster.view.Races;
 import dev.millrace.cluster.coverage.LanePartial;
 import dev.millrace.cluster.delivery.Delivery;
 import dev.millrace.cluster.log.Log;
@@ -121,6 +122,7 @@ public final class ShardHost implements Ticks.Listener {
                 ticks,
                 starts,
                 messenger.health(),
+                new Races(ticks.view().topology(), messenger.headway()),
                 new SharedTicks(ticks, log.history(), memory.share(MemoryUse.TICKS)),
                 log.batches(),
                 tables,

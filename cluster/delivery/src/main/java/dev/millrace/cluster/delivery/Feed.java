@@ -171,6 +171,7 @@ final class Feed {
         oldestAcceptedVersion = span.version();
         confirmedVersion = span.version();
         if (span.to() > position) {
+            sources.onFirst(replica);
             if (FeedMessages.endsASecond(shard, position, span.to())) {
                 seconds.take(this, shard.lane().epochStart(span.to()), () -> dispatch(span));
             } else {

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.delivery;
 
+import dev.millrace.cluster.view.Races;
 import dev.millrace.cluster.delivery.FeedMessages.KeepFollowing;
 import dev.millrace.cluster.delivery.FeedMessages.ResultSpan;
 import dev.millrace.cluster.delivery.FeedMessages.ResultSpans;
@@ -26,6 +27,7 @@ final class Feeds {
     private final ClusterView view;
     private final Map<ShardId, Feed> feeds = new LinkedHashMap<>();
     private final Gathering gathering;
+    private final Races races;
     private final Pulse review;
     private Map<String, List<ShardId>> leases = Map.of();
     private long renewedAtMs;
@@ -37,6 +39,7 @@ final class Feeds {
         this.ticks = ticks;
         view = ticks.view();
         gathering = new Gathering(environment.loop());
+        races = new Races(view.topology(), messenger.headway());
         review = new Pulse(environment.loop(), REVIEW_MS, this::review);
         // A span meant for this node's previous start must not match a new version.
         lastVersion = environment.random().nextLong(1L << 62);
@@ -53,9 +56,10 @@ final class Feeds {
         return gathering;
     }
 
+    /** Gathering saves writes, so a node that is racing does without it. */
     private void takeSecond(Feed first, long end, Runnable dispatch) {
         gathering.take(
-                ShardId.allOf(Lane.WHOLE_SECONDS)
+                races.areOn() || ShardId.allOf(Lane.WHOLE_SECONDS)
                         .map(feeds::get)
                         .allMatch(feed -> feed == null || feed.equals(first) || feed.position() >= end),
                 dispatch);
@@ -64,6 +68,16 @@ final class Feeds {
     /** The shard's replicas, the likeliest to answer first. */
     List<String> rankedReplicas(ShardId shard) {
         return Sources.ranked(shard, view, messenger);
+    }
+
+    /** The same, for the rows of a window that the feed may only just have brought. */
+    List<String> replicasWithNewest(ShardId shard) {
+        List<String> ranked = rankedReplicas(shard);
+        Feed feed = feeds.get(shard);
+        if (feed != null) {
+            feed.sources().putQuickestFirst(ranked);
+        }
+        return ranked;
     }
 
     /** Call it when the subscriptions have seen the new view. */

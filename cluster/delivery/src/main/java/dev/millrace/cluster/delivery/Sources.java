@@ -1,5 +1,6 @@
 package dev.millrace.cluster.delivery;
 
+import dev.millrace.cluster.view.Races;
 import dev.millrace.cluster.delivery.FeedMessages.ResultSpan;
 import dev.millrace.cluster.results.ReplicaRead;
 import dev.millrace.cluster.runtime.Clock;
@@ -17,8 +18,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Which replicas one feed follows. It follows two and takes whichever span comes first, so one that freezes costs nothing. While the
- * feed is late all the same, it follows them all.
+ * Which replicas one feed follows. It follows two and takes whichever span comes first, so one that freezes costs nothing. While
+ * {@link Races} are on, or the feed is late all the same, it follows them all.
  */
 final class Sources {
     private static final int FOLLOWED = 2;
@@ -58,13 +59,16 @@ final class Sources {
     private final ClusterView view;
     private final Clock clock;
     private final Messenger messenger;
+    private final Races races;
     private final Map<String, Source> followed = new LinkedHashMap<>();
     private final long openedAtMs;
     private long heardAtMs;
-    private long lateAtMs;
+    private long wantedAllAtMs;
+    private boolean followsAll;
+    private @Nullable String quickest;
     private List<String> replicas = List.of();
 
-    /** While nothing is late and this layout lasts, the choice stays as it is. */
+    /** While it follows all, or all are prompt, and this layout lasts, the choice stays as it is. */
     private long wellInLayout = -1;
 
     Sources(ShardId shard, ClusterView view, Clock clock, Messenger messenger) {
@@ -74,7 +78,8 @@ final class Sources {
         this.messenger = messenger;
         openedAtMs = clock.steadyMs();
         heardAtMs = openedAtMs;
-        lateAtMs = openedAtMs - CALM_MS;
+        wantedAllAtMs = openedAtMs - CALM_MS;
+        races = new Races(view.topology(), messenger.headway());
         choose();
     }
 
@@ -113,26 +118,41 @@ final class Sources {
         }
     }
 
+    /** The replica was the first to give the newest span. */
+    void onFirst(String address) {
+        quickest = address;
+    }
+
+    /** Puts that one ahead of the other remote ones, which may not have the span's rows yet. */
+    void putQuickestFirst(List<String> ranked) {
+        ranked.sort(Comparator.comparing((String address) -> !address.equals(messenger.address()))
+                .thenComparing(address -> !address.equals(quickest)));
+    }
+
     /** Widens or narrows the choice, for a feed that has come so far. */
     void review(long position) {
         long nowMs = clock.steadyMs();
-        if (position < shard.lane().epochStart(view.time() - LAG_MS)
-                && nowMs - openedAtMs >= FeedMessages.HEARTBEAT_MS) {
-            lateAtMs = nowMs;
+        boolean isLate = position < shard.lane().epochStart(view.time() - LAG_MS)
+                && nowMs - openedAtMs >= FeedMessages.HEARTBEAT_MS;
+        if (isLate || (!shard.isForked() && races.areOn())) {
+            wantedAllAtMs = nowMs;
         }
         followed.forEach((address, source) -> {
             if (Math.min(nowMs - source.chosenAtMs, messenger.silenceMs(address)) > SILENCE_MS) {
                 messenger.health().suspect(address);
             }
         });
-        boolean allIsWell = nowMs - lateAtMs >= CALM_MS;
+        boolean followedAll = followsAll;
+        followsAll = nowMs - wantedAllAtMs < CALM_MS;
+        boolean arePrompt = true;
         for (String replica : replicas) {
-            allIsWell &= messenger.health().isPrompt(replica);
+            arePrompt &= messenger.health().isPrompt(replica);
         }
-        if (!allIsWell || wellInLayout != view.layoutVersion()) {
+        boolean isSettled = followsAll == followedAll && (followsAll || arePrompt);
+        if (!isSettled || wellInLayout != view.layoutVersion()) {
             choose();
         }
-        wellInLayout = allIsWell ? view.layoutVersion() : -1;
+        wellInLayout = isSettled ? view.layoutVersion() : -1;
     }
 
     /** The replicas that must be sent the feed's wishes now, which the caller does. */
@@ -177,8 +197,7 @@ final class Sources {
 
     private void choose() {
         replicas = ranked(shard, view, messenger);
-        boolean isCalm = clock.steadyMs() - lateAtMs >= CALM_MS;
-        List<String> chosen = isCalm ? replicas.subList(0, Math.min(FOLLOWED, replicas.size())) : replicas;
+        List<String> chosen = followsAll ? replicas : replicas.subList(0, Math.min(FOLLOWED, replicas.size()));
         followed.keySet().retainAll(chosen);
         chosen.forEach(replica -> followed.computeIfAbsent(replica, address -> new Source(clock.steadyMs())));
     }

@@ -161,9 +161,10 @@ final class StoredReader {
 
     private void askNow(
             ShardId shard, long place, Record request, Consumer<ReadReply> then, Consumer<MillraceException> onError) {
-        ReplicaRead.Context context =
-                new ReplicaRead.Context(environment, messenger, view, () -> feeds.rankedReplicas(shard));
-        ReplicaRead.start(context, request, Delivery.CUT_OFF_MS, request instanceof ReadRows ? haste : null, reply -> {
+        boolean isOfRows = request instanceof ReadRows;
+        ReplicaRead.Context context = new ReplicaRead.Context(
+                environment, messenger, view, () -> isOfRows ? feeds.replicasWithNewest(shard) : feeds.rankedReplicas(shard));
+        ReplicaRead.start(context, request, Delivery.CUT_OFF_MS, isOfRows ? haste : null, reply -> {
             turns.finish(shard);
             Record asked = request instanceof SkimResults skim ? skim.read() : request;
             if (reply instanceof ReadReply.Missing missing

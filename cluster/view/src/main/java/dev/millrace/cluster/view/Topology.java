@@ -112,6 +112,11 @@ public final class Topology {
                 .orElse("");
     }
 
+    /** Whether there are nodes enough that none has more than two founding replicas. With more, closing them at once would hold up its primaries. */
+    public boolean isSpacious() {
+        return 2 * active().size() >= ClusterView.PARTITIONS * ClusterView.COPIES;
+    }
+
     /** Whether it is a replica of any shard. */
     public boolean isOwner(Member member) {
         return owners.get().contains(member.id());
