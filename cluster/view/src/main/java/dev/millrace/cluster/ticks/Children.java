@@ -83,6 +83,14 @@ final class Children {
         }
     }
 
+    /** The child has a parent that mends its gaps, so it gets only the ticks to come. */
+    void onFollowToo(String address, Head head) {
+        Child child = children.computeIfAbsent(address, unused -> new Child());
+        child.nextIndex = Math.max(child.nextIndex, Math.max(head.index(), view.tickIndex()) + 1);
+        child.eager = true;
+        child.heardAtMs = environment.clock().steadyMs();
+    }
+
     /** A new leader does not wait to be found. It serves these until they have had time to ask for themselves. */
     void adopt(List<String> addresses) {
         addresses.forEach(address -> children.computeIfAbsent(address, unused -> {

@@ -1,5 +1,7 @@
 package dev.millrace.cluster.ticks;
 
+import dev.millrace.cluster.ticks.TreeMessages.FollowTicksToo;
+import dev.millrace.cluster.view.Races;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.Messenger;
@@ -12,7 +14,10 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Follows one parent at a time: sends it heartbeats that ask for ticks, and turns to another when it falls silent. */
+/**
+ * Follows one parent at a time: sends it heartbeats that ask for ticks, and turns to another when it falls silent. While {@link Races} are
+ * on, a busy child of a relay also has a second way in each direction, so that the relay's pauses cost it nothing.
+ */
 final class ParentLink {
 
     /** So many may well have failed together. After them the leader is probably missing, and there is no hurry. */
@@ -24,6 +29,9 @@ final class ParentLink {
 
     /** TCP sends a lost packet again after 200 ms. */
     private static final long SECOND_WAY_MS = 250;
+
+    /** While a tick answers no more submissions than this, the leader can afford a message from each sender. */
+    private static final int FEW_RECEIPTS = 128;
 
     private static final long STAY_EAGER_MS = 3000;
     private static final long LEAST_REWIND_GAP_MS = 40;
@@ -38,6 +46,7 @@ final class ParentLink {
     private final ParentChoice choice;
     private final Children children;
     private final Submissions submissions;
+    private final Races races;
     private TickLink.@Nullable Reporter reporter;
     private Loop.Timer nextCheck = () -> {};
     private String parent;
@@ -54,6 +63,8 @@ final class ParentLink {
     private long eagerUntilMs;
     private long toldChildrenAtMs = Long.MIN_VALUE;
     private long secondWayUntilMs = Long.MIN_VALUE;
+    private boolean goesStraightUp;
+    private long oneWayUntilMs = Long.MIN_VALUE;
     private long checkDueAtMs;
     private long excusedUntilMs = Long.MIN_VALUE;
 
@@ -71,6 +82,7 @@ final class ParentLink {
         this.children = children;
         this.submissions = submissions;
         view = ticks.view();
+        races = new Races(view.topology(), messenger.headway());
         parent = environment.address();
         servedAtMs = followedSinceMs = heartbeatAtMs = rewoundAtMs = eagerUntilMs = nowMs();
     }
@@ -85,25 +97,42 @@ final class ParentLink {
         return address.equals(parent);
     }
 
-    /** Where to send what is for the leader. */
+    /** Where to send what is for the leader. The parent is first. */
     List<String> waysUp() {
-        String second = nowMs() < secondWayUntilMs ? choice.besides(parent) : parent;
+        String second = nowMs() < secondWayUntilMs ? secondWayUp() : parent;
         return parent.equals(environment.address())
                 ? List.of()
                 : second.equals(parent) ? List.of(parent) : List.of(parent, second);
+    }
+
+    private String secondWayUp() {
+        String leader = ticks.leader();
+        return goesStraightUp && leader != null ? leader : choice.besides(parent);
     }
 
     /**
      * Ticks that come without this node's receipts show that a connection on the way up has stalled. Among hundreds one always has. In a
      * small cluster the likelier cause is busy cores, which a second way would make busier.
      */
-    void reviewWayUp() {
-        if (nowMs() >= secondWayUntilMs
-                && submissions.batchWaitMs() > graceMs() - view.topology().tickPeriodMs()
-                && !view.topology().relays().isEmpty()) {
-            secondWayUntilMs = nowMs() + SECOND_WAY_MS;
+    void reviewWayUp(int receiptsInTick) {
+        long nowMs = nowMs();
+        boolean isRacing = nowMs >= oneWayUntilMs && submissions.sinceBatchMs() < SECOND_WAY_MS && racesParent();
+        boolean begins = nowMs >= secondWayUntilMs
+                && (isRacing
+                        || (submissions.batchWaitMs() > graceMs() - view.topology().tickPeriodMs()
+                                && !view.topology().relays().isEmpty()));
+        if (begins || isRacing) {
+            secondWayUntilMs = nowMs + SECOND_WAY_MS;
+            goesStraightUp = isRacing && receiptsInTick <= FEW_RECEIPTS;
+        }
+        if (begins) {
+            // What is under way must not be overtaken.
             submissions.resendAll();
         }
+    }
+
+    private boolean racesParent() {
+        return races.areOn() && !parent.equals(ticks.leader()) && isRelay(parent);
     }
 
     void hurry() {
@@ -114,7 +143,10 @@ final class ParentLink {
         }
     }
 
+    /** Nothing takes a second way for a while, since it could overtake the report. */
     void reportNow() {
+        secondWayUntilMs = Long.MIN_VALUE;
+        oneWayUntilMs = nowMs() + Ticks.SUBMIT_WITHIN_MS;
         heartbeat(false);
     }
 
@@ -256,6 +288,9 @@ final class ParentLink {
         Member self = ticks.self();
         NodeReport report = reporter.report(ticks.startId(), self == null || self.isLost());
         messenger.send(parent, new FollowTicks(Head.of(view), rewind, eager, report));
+        if (eager && view.servesSecondParents() && racesParent()) {
+            messenger.send(choice.besides(parent), new FollowTicksToo(Head.of(view)));
+        }
     }
 
     private boolean wantsEachTickAtOnce(long nowMs) {

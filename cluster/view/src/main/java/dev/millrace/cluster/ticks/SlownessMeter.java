@@ -12,7 +12,7 @@ import java.util.function.LongSupplier;
  * CPU, or has a slow link or disk, may have no backlog to show for it.
  *
  * <p>For each report it sets a timer, and then probes one of its next few peers in turn. The time from when the timer was due
- * takes in its loop and its link both ways.
+ * takes in its loop and its link both ways. So few samples would mostly miss the pauses of a host that loses time, which are measured apart.
  */
 public final class SlownessMeter {
     /** A timer is set while the node runs. If it were short, or always the same, it could miss every pause of a node that is throttled. */
@@ -29,15 +29,17 @@ public final class SlownessMeter {
     private final Messenger messenger;
     private final Ticks ticks;
     private final LongSupplier syncMs;
+    private final LongSupplier waitMs;
     private final long[] samplesMs = new long[PEERS];
     private int turn;
     private long nextSampleAtMs = Long.MIN_VALUE;
 
-    public SlownessMeter(Environment environment, Messenger messenger, Ticks ticks, LongSupplier syncMs) {
+    public SlownessMeter(Environment environment, Messenger messenger, Ticks ticks, LongSupplier syncMs, LongSupplier waitMs) {
         this.environment = environment;
         this.messenger = messenger;
         this.ticks = ticks;
         this.syncMs = syncMs;
+        this.waitMs = waitMs;
     }
 
     /** Begins the next sample, and gives the second best of the last four: neither a slow peer nor one pause moves it. */
@@ -51,7 +53,7 @@ public final class SlownessMeter {
         }
         long[] sorted = samplesMs.clone();
         Arrays.sort(sorted);
-        return Math.max(sorted[1], syncMs.getAsLong() / SYNC_DISCOUNT);
+        return Math.max(Math.max(sorted[1], waitMs.getAsLong()), syncMs.getAsLong() / SYNC_DISCOUNT);
     }
 
     private void sample(Member self, long dueAtMs) {

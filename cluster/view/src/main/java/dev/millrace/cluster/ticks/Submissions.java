@@ -66,6 +66,7 @@ final class Submissions {
     private final TreeMap<Long, Pending> pending = new TreeMap<>();
     private @Nullable Integer incarnation;
     private long nextNumber;
+    private long batchAtMs = Long.MIN_VALUE / 2;
 
     Submissions(Clock clock, Consumer<List<Envelope>> sendUp) {
         this.clock = clock;
@@ -74,6 +75,7 @@ final class Submissions {
 
     void submit(Submission submission, Consumer<Outcome> then) {
         long number = nextNumber++;
+        batchAtMs = isBatch(submission) ? clock.steadyMs() : batchAtMs;
         pending.put(number, new Pending(submission, then, clock.steadyMs()));
         if (incarnation != null) {
             sendUp.accept(List.of(new Envelope(incarnation, number, pending.firstKey(), submission)));
@@ -126,12 +128,20 @@ final class Submissions {
     /** How long ago the oldest batch that has no receipt was last sent, or 0. */
     long batchWaitMs() {
         for (Pending entry : pending.values()) {
-            if (entry.submission instanceof Submission.SyncedBatch
-                    || entry.submission instanceof Submission.StampedBatch) {
+            if (isBatch(entry.submission)) {
                 return clock.steadyMs() - entry.sentAtMs;
             }
         }
         return 0;
+    }
+
+    /** How long ago the last batch was submitted. */
+    long sinceBatchMs() {
+        return clock.steadyMs() - batchAtMs;
+    }
+
+    private static boolean isBatch(Submission submission) {
+        return submission instanceof Submission.SyncedBatch || submission instanceof Submission.StampedBatch;
     }
 
     boolean isEmpty() {

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.ticks;
 
+import dev.millrace.cluster.ticks.TreeMessages.FollowTicksToo;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.runtime.Messenger;
@@ -72,6 +73,7 @@ public final class TickLink implements Ticks {
         download = new ViewDownload(environment.clock(), messenger, parent::onServed, this::onDownloaded);
         messenger.on(Upward.class, (from, message) -> passUp(message));
         messenger.on(FollowTicks.class, this::onFollow);
+        messenger.on(FollowTicksToo.class, this::onFollowToo);
         messenger.on(OtherLog.class, (from, other) -> {
             if (other.refused().equals(Head.of(view))) {
                 onOtherLog(other.head());
@@ -259,6 +261,12 @@ public final class TickLink implements Ticks {
         passUp(new Upward(0, List.of(), List.of(follow.report()), List.of()));
     }
 
+    private void onFollowToo(String from, FollowTicksToo follow) {
+        if (self() != null && !differsFrom(follow.head())) {
+            children.onFollowToo(from, follow.head());
+        }
+    }
+
     private void onRun(String from, TickRun run) {
         if (differsFrom(run.head())) {
             onOtherLog(run.head());
@@ -310,7 +318,7 @@ public final class TickLink implements Ticks {
                 submissions.resendAll();
             }
             parent.onNews(from);
-            parent.reviewWayUp();
+            parent.reviewWayUp(ticks.get(ticks.size() - 1).receipts().size());
         }
     }
 

@@ -23,6 +23,9 @@ final class TreeMessages {
         }
     }
 
+    /** From a child of another relay, which wants each tick from this node too. */
+    record FollowTicksToo(Head head) implements Urgent {}
+
     /** The answer to a child whose head is not on the sender's log. */
     record OtherLog(Head refused, Head head) implements Urgent {}
 

@@ -289,6 +289,11 @@ public final class ClusterView {
         return members.slow.contains(member.id()) || members.returning.contains(member.id());
     }
 
+    /** Whether every node can be asked for ticks by a child of another. */
+    public boolean servesSecondParents() {
+        return follows(Edition.NINTH);
+    }
+
     public List<Stranded> stranded() {
         return members.stranded;
     }
