@@ -1,5 +1,6 @@
 package dev.millrace.cluster.control;
 
+import dev.millrace.cluster.view.Races;
 import dev.millrace.cluster.consensus.Consensus;
 import dev.millrace.cluster.placement.PlacementController;
 import dev.millrace.cluster.progress.Progress;
@@ -45,6 +46,7 @@ public final class Controllers implements Control {
     private final PlacementController placement;
     private final ReducerChoice reducers;
     private final VoterChoice voters;
+    private final LeadChoice lead;
     private final Farewells farewells;
     private final Backups backups;
     private final StatementGate statements;
@@ -66,7 +68,8 @@ public final class Controllers implements Control {
 
         placement = new PlacementController(view, reports, health::isLastinglySlow, shardBudget);
         reducers = new ReducerChoice(view, reports, dealsEverything);
-        voters = new VoterChoice(view, reports);
+        voters = new VoterChoice(view, reports, health::isLastinglySlow);
+        lead = new LeadChoice(view, reports, new Races(view.topology(), messenger.headway()));
         farewells = new Farewells(view, messenger);
         statements = new StatementGate(view, reports, clock);
         reviewAtMs = clock.steadyMs();
@@ -112,6 +115,7 @@ public final class Controllers implements Control {
         reports.startListening();
         progress.onLeaderChanged();
         health.forget();
+        lead.onLeaderChanged();
         holdMemory.onLeaderChanged();
         reducers.onLeaderChanged();
     }
@@ -187,6 +191,7 @@ public final class Controllers implements Control {
 
     @Override
     public List<String> betterLeaders() {
-        return health.betterLeadersThan(messenger.address());
+        List<String> quicker = lead.quickerThan(messenger.address());
+        return quicker.isEmpty() ? health.betterLeadersThan(messenger.address()) : quicker;
     }
 }

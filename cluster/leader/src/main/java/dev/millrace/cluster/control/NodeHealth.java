@@ -36,7 +36,7 @@ final class NodeHealth {
     /** Its warm-up fills its cores. It is degraded meanwhile in any case, and to call it slow would move its shards. */
     private static final long WARMING_UP_MS = 30_000;
 
-    /** Moving shards costs far more than moving the other duties, so it waits until a node has been slow for this long. */
+    /** Moving shards costs far more than moving the other duties, so as a rule it waits until a node has been slow for this long. */
     private static final long LASTING_MS = 4000;
 
     /** With no shards a node cannot be seen to trail, so it is tried again: each time after twice as long. */
@@ -135,7 +135,7 @@ final class NodeHealth {
             // Less than plain slowness may be a run of hiccups, so it must outlast the samples that first showed it.
             long afterMs = plainlySlow.contains(member.id()) ? DEGRADED_AFTER_MS : 2 * DEGRADED_AFTER_MS;
             if (isSlow && standing.slowMs >= afterMs && (isHeldSlow(member) || room-- > 0)) {
-                holdSlow(standing);
+                holdSlow(standing, plainlySlow.contains(member.id()) && mayMoveShardsAtOnce());
             }
         }
         List<Integer> heldSlow = idsOf(this::isHeldSlow);
@@ -182,8 +182,13 @@ final class NodeHealth {
         return view.time() < standingOf(member).slowUntil;
     }
 
-    private void holdSlow(Standing standing) {
-        if (standing.slowMs == LASTING_MS && view.time() >= standing.restsUntil) {
+    /** There are nodes to spare, and the shards' best replicas have time to give them checkpoints. */
+    private boolean mayMoveShardsAtOnce() {
+        return view.topology().isSpacious() && view.shardsLateMs() == 0;
+    }
+
+    private void holdSlow(Standing standing, boolean losesShardsAtOnce) {
+        if ((losesShardsAtOnce || standing.slowMs == LASTING_MS) && view.time() >= standing.restsUntil) {
             standing.restsUntil = view.time() + standing.nextRestMs;
             standing.nextRestMs = Math.min(LONGEST_REST_MS, 2 * standing.nextRestMs);
         }

@@ -22,9 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The newest report from each node, as the leader has them. */
 public final class Reports implements Evidence {
-    /** The expected delay of a node that is down or has yet to become ready. No warm node's is as long. */
-    public static final long COLD_MS = 60_000;
-
     /** The map is never iterated. */
     private record Received(NodeReport report, long atMs, Map<ShardId, NodeReport.ShardProgress> shards) {}
 
@@ -100,25 +97,24 @@ public final class Reports implements Evidence {
     }
 
     @Override
-    public long backlogMsOf(Member member) {
+    public long expectedDelayMs(Member member) {
+        long ownMs = ownDelayMs(member);
         NodeReport report = of(member);
-        return report == null ? 0 : report.health().backlogMs();
+        return ownMs == COLD_MS || report == null
+                ? ownMs
+                : Math.min(COLD_MS - 1, ownMs + report.health().backlogMs());
     }
 
-    /**
-     * How much longer work would take on the member than on an idle machine: its own slowness, its backlog, and the time by which its report
-     * is overdue. Every choice of a node that the leader makes goes by this.
-     */
-    public long expectedDelayMs(Member member) {
+    /** The part of the expected delay that would stay if its records went elsewhere: its slowness, and the time by which its report is overdue. */
+    long ownDelayMs(Member member) {
         NodeReport report = of(member);
         if (!member.up()
                 || view.returning().contains(member.id())
                 || (report != null && !report.health().ready())) {
             return COLD_MS;
         }
-        NodeReport.Health health = report == null ? NodeReport.Health.UNKNOWN : report.health();
         long overdueMs = silenceMs(member.address()) - 2 * view.topology().usualReportPeriodMs();
-        return Math.min(COLD_MS - 1, health.slownessMs() + health.backlogMs() + Math.max(0, overdueMs));
+        return Math.min(COLD_MS - 1, (report == null ? 0 : report.health().slownessMs()) + Math.max(0, overdueMs));
     }
 
     /** The newest from the member's current start, even if it came before this node was leading. */

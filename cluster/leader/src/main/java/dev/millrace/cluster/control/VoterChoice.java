@@ -1,5 +1,6 @@
 package dev.millrace.cluster.control;
 
+import java.util.function.Predicate;
 import dev.millrace.cluster.placement.Candidates;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
@@ -14,18 +15,25 @@ import java.util.Set;
 final class VoterChoice {
     private final ClusterView view;
     private final Reports reports;
+    private final Predicate<Member> isLastinglySlow;
 
-    VoterChoice(ClusterView view, Reports reports) {
+    VoterChoice(ClusterView view, Reports reports, Predicate<Member> isLastinglySlow) {
         this.view = view;
         this.reports = reports;
+        this.isLastinglySlow = isLastinglySlow;
     }
 
     boolean isSettled() {
         return Set.copyOf(wantedVoters(view.voters())).equals(Set.copyOf(view.voters()));
     }
 
+    /** In a small cluster its successor would have as much to do already. */
+    private boolean shouldMakeWay(Member member) {
+        return view.topology().isSpacious() && isLastinglySlow.test(member);
+    }
+
     List<String> wantedVoters(List<String> voters) {
-        Comparator<Member> ownersLast = Comparator.comparing(view.topology()::isOwner);
+        Comparator<Member> ownersLast = Comparator.comparing(this::shouldMakeWay).thenComparing(view.topology()::isOwner);
         List<Member> members =
                 voters.stream().map(view::member).filter(Objects::nonNull).toList();
         // A founder that has yet to join keeps its place for as long as a dead voter would.
@@ -45,11 +53,13 @@ final class VoterChoice {
         }
         Member leaving = next.size() == count && count > 0 ? Candidates.worst(next, reports, ownersLast) : null;
         next.remove(leaving);
-        Member added = Candidates.best(view, next, members, ownersLast);
+        Comparator<Member> quickest = Comparator.comparing(reports::isCold).thenComparing(ownersLast).thenComparing(reports.quickestFirst());
+        Member added = Candidates.best(view, next, members, quickest);
         if (leaving != null) {
-            next.add(added != null && Candidates.isBetter(added, leaving, next, reports, false) ? added : leaving);
+            boolean isQuicker = added != null && shouldMakeWay(leaving) && !view.isDegraded(added);
+            next.add(added != null && Candidates.isBetter(added, leaving, next, reports, isQuicker) ? added : leaving);
         }
-        for (; added != null && next.size() < count; added = Candidates.best(view, next, next, ownersLast)) {
+        for (; added != null && next.size() < count; added = Candidates.best(view, next, next, quickest)) {
             next.add(added);
         }
         return next.isEmpty() ? voters : next.stream().map(Member::address).toList();

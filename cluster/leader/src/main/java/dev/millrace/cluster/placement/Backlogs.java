@@ -5,7 +5,7 @@ import dev.millrace.cluster.view.Member;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.List;
 
-/** Finds the nodes whose records have been waiting far longer than most nodes' do. Load that is spread evenly makes none stand out. */
+/** Finds the nodes whose expected delay has been far longer than most nodes'. Load that is spread evenly makes none stand out. */
 final class Backlogs {
     /** A move costs a copy of the state, so it is made only for a wait that results would notice. */
     private static final long LONGER_BY_MS = 100;
@@ -34,11 +34,11 @@ final class Backlogs {
         long stepMs = Math.min(LONGEST_STEP_MS, view.time() - reviewedAt);
         reviewedAt = view.time();
         List<Member> members =
-                view.topology().active().stream().filter(Member::up).toList();
+                view.topology().active().stream().filter(member -> !evidence.isCold(member)).toList();
         long[] sorted =
-                members.stream().mapToLong(evidence::backlogMsOf).sorted().toArray();
+                members.stream().mapToLong(evidence::expectedDelayMs).sorted().toArray();
         for (Member member : members) {
-            if (evidence.backlogMsOf(member) <= 3 * sorted[sorted.length / 2] + LONGER_BY_MS) {
+            if (evidence.expectedDelayMs(member) <= 3 * sorted[sorted.length / 2] + LONGER_BY_MS) {
                 backloggedForMs.remove(member.id());
             } else if (backloggedForMs.addTo(member.id(), stepMs) >= LASTING_MS) {
                 rememberedUntil.put(member.id(), view.time() + REMEMBERED_MS);

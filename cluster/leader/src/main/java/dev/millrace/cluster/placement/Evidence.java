@@ -1,5 +1,6 @@
 package dev.millrace.cluster.placement;
 
+import dev.millrace.cluster.runtime.PeerHealth;
 import dev.millrace.cluster.ticks.Accounts;
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.view.ClusterView;
@@ -12,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What the leader has heard from the nodes. */
 public interface Evidence {
+    /** The expected delay of a node that is down or has yet to become ready. No warm node's is as long. */
+    long COLD_MS = 60_000;
+
     /** Null unless the member's current start has reported on the shard. */
     NodeReport.@Nullable ShardProgress progressOf(Member member, ShardId shard);
 
@@ -20,8 +24,17 @@ public interface Evidence {
     /** Of the cores that it reported, or 0. */
     int coresOf(Member member);
 
-    /** How long it reported that a record waits in it, or 0. */
-    long backlogMsOf(Member member);
+    /** How much longer work would take on the member than on an idle machine. Every choice of a node that the leader makes goes by this. */
+    long expectedDelayMs(Member member);
+
+    default boolean isCold(Member member) {
+        return expectedDelayMs(member) >= COLD_MS;
+    }
+
+    /** Orders nodes by their expected delay, as far as that is more than noise. */
+    default Comparator<Member> quickestFirst() {
+        return Comparator.comparingLong(member -> expectedDelayMs(member) / PeerHealth.SLACK_MS);
+    }
 
     /** What the replicas that are up last said, the furthest first. */
     default List<NodeReport.ShardProgress> standings(ShardId shard, ClusterView view) {

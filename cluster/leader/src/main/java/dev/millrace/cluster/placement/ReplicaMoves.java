@@ -1,5 +1,6 @@
 package dev.millrace.cluster.placement;
 
+import java.util.Comparator;
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
@@ -32,6 +33,7 @@ final class ReplicaMoves {
     private final ClusterView view;
     private final Evidence evidence;
     private final NodeLoads loads;
+    private final Comparator<Member> warmestFirst;
     private final Headroom headroom;
     private final Set<String> awaitingRoom = new TreeSet<>();
     private final List<Change.ReplicasChanged> steps = new ArrayList<>();
@@ -40,6 +42,7 @@ final class ReplicaMoves {
         this.view = view;
         this.evidence = evidence;
         loads = new NodeLoads(view);
+        warmestFirst = Comparator.comparing(this::isStarting).thenComparing(loads).thenComparing(evidence.quickestFirst());
         headroom = new Headroom(view, evidence);
         view.members().stream().filter(evicted).forEach(member -> loads.add(member, NodeLoads.AVOIDED));
         view.members().stream().filter(backlogs::includes).forEach(member -> loads.add(member, NodeLoads.BACKLOGGED));
@@ -162,16 +165,16 @@ final class ReplicaMoves {
         }
         List<Member> next = new ArrayList<>(replicas);
         next.remove(leaving);
-        Member added = Candidates.best(view, next, headroom.unableToReplace(leaving, partition), loads);
+        Member added = Candidates.best(
+                view, next, headroom.unableToReplace(leaving, partition), isStarting(leaving) ? loads : warmestFirst);
         if (added == null
                 && Candidates.isUnfit(leaving, evidence)
                 && Candidates.best(view, next, replicas, loads) != null) {
             awaitingRoom.add(leaving.address());
         }
-        // A node that is still warming up would be handed a primary's work, only to even out the load.
+        // Only to mend a shard is its work handed to a node that is still warming up, or to one that is slow.
         boolean isTooSoon = added != null
-                && view.isDegraded(added)
-                && !view.isDegraded(leaving)
+                && ((isStarting(added) && !isStarting(leaving)) || (view.isDegraded(added) && !view.isDegraded(leaving)))
                 && !Candidates.isUnfit(leaving, evidence);
         if (added == null
                 || isTooSoon
@@ -185,6 +188,10 @@ final class ReplicaMoves {
         loads.add(added, weight);
         loads.add(leaving, -weight);
         return next;
+    }
+
+    private boolean isStarting(Member member) {
+        return view.returning().contains(member.id());
     }
 
     /** It is down, and no longer expected back. */

@@ -372,7 +372,7 @@ class PlacementControllerTest {
             }
 
             @Override
-            public long backlogMsOf(Member member) {
+            public long expectedDelayMs(Member member) {
                 return backlogsMs.getOrDefault(member.id(), 10L);
             }
         };

@@ -5,9 +5,15 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
 
-/** The times that this node has stood still for long enough to stall a producer. While none uses it, nothing else would show that it is sick. */
+/** The times that this node has stood still. While no producer uses it, nothing else would show that it is sick. */
 public final class OwnPauses {
+    /** Long enough to stall a producer. */
     private static final long LEAST_MS = 350;
+
+    /** With these two, one pause of any length adds under 8 ms to the usual wait, and that fades in half a second. */
+    private static final long LONGEST_COUNTED_MS = 50;
+
+    private static final double NEWEST_WEIGHT = 0.15;
 
     /** A node is named if it has had this many, each within {@code APART_MS} of the next. */
     private static final int MANY = 5;
@@ -18,12 +24,15 @@ public final class OwnPauses {
     private final Deque<Long> latestMs = new ArrayDeque<>();
     private long lastAtMs;
     private long count;
+    private double usualWaitMs;
 
     OwnPauses(Clock clock) {
         this.clock = clock;
     }
 
+    /** Call it from a timer, with the time by which that is late. */
     void onRunAfter(long pauseMs) {
+        usualWaitMs += NEWEST_WEIGHT * (Math.max(0, Math.min(LONGEST_COUNTED_MS, pauseMs)) - usualWaitMs);
         if (pauseMs > LEAST_MS) {
             if (clock.steadyMs() - lastAtMs > APART_MS) {
                 latestMs.clear();
@@ -34,6 +43,11 @@ public final class OwnPauses {
             lastAtMs = clock.steadyMs();
             count++;
         }
+    }
+
+    /** How long a task has lately had to wait for this node to run. */
+    public long usualWaitMs() {
+        return (long) usualWaitMs;
     }
 
     /** Since this start was admitted. */
