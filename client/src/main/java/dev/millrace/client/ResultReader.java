@@ -23,20 +23,19 @@ import java.util.OptionalLong;
 import java.util.stream.IntStream;
 
 /** Reads a subscription's lines, keeps its positions, and calls its listener. */
-final class ResultReader implements LineFeed.Reader {
+final class ResultReader implements LineFeed.Reader, ReplyLines.Handler {
     /** Progress comes every 100 ms. The subscribers of a node that freezes then have their results from another within 300 ms. */
     private static final long SILENCE_MS = 175;
 
-    private record Named(int index, List<String> columns) {}
+    /** A subscription that is further behind is reading stored results, which two nodes would do no sooner. */
+    private static final long LIVE_WITHIN_MS = 2000;
 
     private final Positions positions;
     private final SubscriptionListener listener;
     private final LineFeed feed;
     private final Window window = new Window();
+    private final ReplyLines lines;
     private final ToldStretches told = new ToldStretches();
-
-    /** Those that the present reply has named in frames. */
-    private final List<Named> named = new ArrayList<>();
 
     /** The queries whose last news was a stop. */
     private final BitSet stopped = new BitSet();
@@ -46,9 +45,13 @@ final class ResultReader implements LineFeed.Reader {
     private boolean hadProgress;
     private long logProgress = ResultLine.ABSENT;
 
+    /** How often the present reply's progress has moved. */
+    private long steps;
+
     ResultReader(Route route, Positions positions, SubscriptionListener listener) {
         this.positions = positions;
         this.listener = listener;
+        lines = new ReplyLines(positions, window, this);
         feed = new LineFeed(route, this, SILENCE_MS);
     }
 
@@ -62,61 +65,26 @@ final class ResultReader implements LineFeed.Reader {
 
     @Override
     public Request nextRequest() {
-        named.clear();
-        ByteArrayOutputStream body = new ByteArrayOutputStream();
-        try (JsonGenerator json = Json.FACTORY.createGenerator(body)) {
-            json.writeStartObject();
-            json.writeArrayFieldStart("queries");
-            List<Cursor> cursors = positions.resume();
-            for (int index = 0; index < cursors.size(); index++) {
-                Cursor cursor = cursors.get(index);
-                json.writeStartObject();
-                json.writeStringField("name", cursor.query());
-                if (cursor.raised()) {
-                    json.writeBooleanField("raised", true);
-                }
-                writeIfPresent("after", cursor.after(), json);
-                writeIfPresent("notices_after", cursor.noticesAfter(), json);
-                writeIfPresent("life", cursor.life(), json);
-                writeIfPresent("witness", cursor.witness(), json);
-                if (positions.isForgotten(index)) {
-                    json.writeBooleanField("ended", true);
-                }
-                json.writeEndObject();
-            }
-            json.writeEndArray();
-            json.writeEndObject();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        return Request.post(Request.SUBSCRIBE_PATH, "application/json", Bytes.of(body.toByteArray()));
+        lines.forgetNames();
+        steps = 0;
+        return SubscribeRequest.of(Request.SUBSCRIBE_PATH, positions.resume(), positions);
     }
 
-    private static void writeIfPresent(String field, OptionalLong time, JsonGenerator json) throws IOException {
-        if (time.isPresent()) {
-            json.writeNumberField(field, time.getAsLong());
-        }
+    /** Only a progress line that follows the opening is sure to give the positions of notices, which no window may be taken without. */
+    boolean isLive() {
+        return steps > 1 && Math.max(positions.progress(), logProgress) > feed.nodeTimeMs() - LIVE_WITHIN_MS;
     }
 
     @Override
-    public boolean onLines(Bytes lines) throws IOException {
-        boolean news = false;
+    public boolean onLines(Bytes whole) throws IOException {
         refused = false;
         hadProgress = false;
-        for (ByteReader in = new ByteReader(lines);
-                in.remaining() > 0 && !refused && !feed.done().isDone(); ) {
-            int start = lines.offset() + lines.length() - in.remaining();
-            if (WindowFrames.isKind(lines.array()[start])) {
-                news |= onFrame(in.getByte(), new ByteReader(in.getRaw(in.getInt())));
-            } else {
-                int end = start;
-                while (lines.array()[end] != '\n') {
-                    end++;
-                }
-                news |= onText(in.getRaw(end + 1 - start));
-            }
-        }
-        return news;
+        return lines.read(whole);
+    }
+
+    @Override
+    public boolean wantsMore() {
+        return !refused && !feed.done().isDone();
     }
 
     @Override
@@ -124,51 +92,67 @@ final class ResultReader implements LineFeed.Reader {
         return hadProgress;
     }
 
-    private boolean onFrame(int kind, ByteReader body) {
-        if (kind == WindowFrames.QUERY) {
-            WindowFrames.Query query = WindowFrames.Query.read(body);
-            named.add(new Named(positions.indexOf(query.name()), query.columns()));
-            return false;
+    @Override
+    public boolean onLine(ResultLine line) {
+        if (!line.shortfall.isEmpty()) {
+            return onNotice(line);
+        } else if (line.query != null) {
+            return onQueryLine(positions.indexOf(line.query), line);
+        } else if (line.progress != ResultLine.ABSENT) {
+            return onProgress(line);
+        } else if (line.error != null) {
+            refused = true;
+            feed.onRefused(line.error);
         }
-        WindowFrames.Head head = WindowFrames.Head.read(body);
-        if (head.query() < 0 || head.query() >= named.size()) {
-            throw Json.malformed("a window came before its query");
-        }
-        Named query = named.get(head.query());
-        window.readRows(query.columns(), head.rowCount(), body);
-        return onWindow(query.index(), head.start(), head.end(), head.partial(), head.gap());
+        return false;
     }
 
-    private boolean onText(Bytes text) throws IOException {
-        try (JsonParser parser = Json.FACTORY.createParser(text.array(), text.offset(), text.length())) {
-            if (parser.nextToken() != JsonToken.START_OBJECT) {
-                return false;
-            }
-            ResultLine line = ResultLine.read(parser, window);
-            if (!line.shortfall.isEmpty()) {
-                return onNotice(line);
-            } else if (line.query != null) {
-                return onQueryLine(positions.indexOf(line.query), line);
-            } else if (line.progress != ResultLine.ABSENT) {
-                return onProgress(line);
-            } else if (line.error != null) {
-                refused = true;
-                feed.onRefused(line.error);
-            }
-            return false;
-        }
-    }
-
-    private boolean onWindow(int index, long start, long end, boolean partial, boolean gap) {
-        if (!positions.isNew(index, end)) {
+    @Override
+    public boolean onWindow(int index, long start, long end, boolean partial, boolean gap) {
+        if (positions.isRepeat(index, end)) {
             listener.onRepeatedWindow(positions.name(index), end);
             return false;
         }
-        markLive();
-        window.describe(positions.name(index), index, start, end, partial, gap);
-        listener.onWindow(window);
+        if (positions.isNew(index, end)) {
+            give(window, index, start, end, partial, gap);
+        }
         positions.onWindowHandled(index, end);
         return true;
+    }
+
+    /** For a new window, whichever feed has brought its rows. */
+    void give(Window rows, int index, long start, long end, boolean partial, boolean gap) {
+        markLive();
+        rows.describe(positions.name(index), index, start, end, partial, gap);
+        listener.onWindow(rows);
+    }
+
+    @Override
+    public boolean onLoss(int index, long from, long to) {
+        if (positions.isRepeat(index, to)) {
+            return false;
+        }
+        if (positions.isNew(index, to)) {
+            giveLoss(index, from, to);
+        }
+        positions.onWindowHandled(index, to);
+        return true;
+    }
+
+    void giveLoss(int index, long from, long to) {
+        markLive();
+        listener.onLoss(positions.name(index), from, to);
+    }
+
+    /** For a notice of a stall or a loss, which both feeds bring. */
+    void giveStreamNotice(ResultLine line) {
+        Notice notice = line.notice();
+        if (told.add(line.stream, notice, line.queries)) {
+            IntStream concerned = line.queries.isEmpty()
+                    ? IntStream.range(0, positions.size())
+                    : line.queries.stream().mapToInt(positions::indexOf);
+            concerned.forEach(index -> listener.onShort(positions.name(index), notice));
+        }
     }
 
     private boolean onQueryLine(int index, ResultLine line) {
@@ -178,12 +162,6 @@ final class ResultReader implements LineFeed.Reader {
             listener.onRaised(new Raised(query, line.asOf, window.rows(), line.gap, line.heldBack));
             positions.onWindowHandled(index, line.asOf);
             return true;
-        }
-        if (line.hasRows) {
-            return onWindow(index, line.windowStart, line.windowEnd, line.partial, line.gap);
-        }
-        if (!line.lost.isEmpty()) {
-            return onLoss(index, Json.field(line.lost, "from", Long.class), Json.field(line.lost, "to", Long.class));
         }
         if (line.error == null && line.endsAt == ResultLine.ABSENT) {
             return false;
@@ -209,28 +187,12 @@ final class ResultReader implements LineFeed.Reader {
         return isNews;
     }
 
-    private boolean onLoss(int index, long from, long to) {
-        if (!positions.isNew(index, to)) {
-            return false;
-        }
-        markLive();
-        listener.onLoss(positions.name(index), from, to);
-        positions.onWindowHandled(index, to);
-        return true;
-    }
-
     private boolean onNotice(ResultLine line) {
-        Notice notice = line.notice();
         if (line.query == null) {
-            if (!told.add(line.stream, notice, line.queries)) {
-                return false;
-            }
-            IntStream concerned = line.queries.isEmpty()
-                    ? IntStream.range(0, positions.size())
-                    : line.queries.stream().mapToInt(positions::indexOf);
-            concerned.forEach(index -> listener.onShort(positions.name(index), notice));
+            giveStreamNotice(line);
             return false;
         }
+        Notice notice = line.notice();
         int index = positions.indexOf(line.query);
         if (!positions.isNewNotice(index, notice.at())) {
             return false;
@@ -262,6 +224,7 @@ final class ResultReader implements LineFeed.Reader {
         boolean further = positions.onProgress(line.progress) || line.logProgress > logProgress;
         logProgress = Math.max(logProgress, line.logProgress);
         if (further) {
+            steps++;
             markLive();
         }
         listener.onProgress(positions.progress());

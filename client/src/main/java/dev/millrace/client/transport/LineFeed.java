@@ -1,5 +1,6 @@
 package dev.millrace.client.transport;
 
+import dev.millrace.records.SecondFeeds;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.wire.Bytes;
@@ -65,6 +66,7 @@ public final class LineFeed {
     private final CompletableFuture<Void> done;
     private final Set<Node> tried = new HashSet<>();
     private @Nullable Attempt current;
+    private @Nullable SecondFeed second;
     private int failures;
     private long checksInAll;
 
@@ -79,9 +81,19 @@ public final class LineFeed {
         done = route.dispatcher().newFuture();
     }
 
+    /** Has another node followed too, where the cluster welcomes that. Call it before {@link #start}. */
+    public void addSecond(SecondFeed.Reader secondReader) {
+        second = new SecondFeed(route, secondReader, this::guarded);
+    }
+
+    /** What the wall clock of the present node shows. */
+    public long nodeTimeMs() {
+        return current == null ? System.currentTimeMillis() : current.node.timeMs();
+    }
+
     @SuppressWarnings("FutureReturnValueIgnored") // The callback only queues a task.
     public void start() {
-        done.whenComplete((nothing, error) -> route.dispatcher().execute(this::disconnect));
+        done.whenComplete((nothing, error) -> route.dispatcher().execute(this::disconnectBoth));
         route.dispatcher().execute(this::connect);
         route.dispatcher().later(CHECK_MS, this::check);
     }
@@ -124,6 +136,13 @@ public final class LineFeed {
         });
     }
 
+    private void disconnectBoth() {
+        disconnect();
+        if (second != null) {
+            second.hangUp();
+        }
+    }
+
     private void disconnect() {
         if (current != null) {
             current.abandon();
@@ -142,6 +161,9 @@ public final class LineFeed {
         guarded(() -> {
             if (current != null) {
                 current.check();
+            }
+            if (current != null && second != null) {
+                second.review(current.node, current.welcomesSecond);
             }
             route.dispatcher().later(CHECK_MS, this::check);
         });
@@ -163,6 +185,7 @@ public final class LineFeed {
         private final Connection connection;
         private final LineBuffer buffer = new LineBuffer();
         private int status;
+        private boolean welcomesSecond;
         private boolean begun;
         private boolean ended;
         private int checks;
@@ -214,6 +237,7 @@ public final class LineFeed {
         @Override
         public void onHead(HttpResponse head) {
             status = head.status().code();
+            welcomesSecond = head.headers().contains(SecondFeeds.WELCOME_HEADER, SecondFeeds.WELCOME, true);
         }
 
         @Override

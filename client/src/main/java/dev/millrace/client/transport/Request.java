@@ -118,7 +118,7 @@ public record Request(
         if (Consent.isGivenAt(path)) {
             headers.add(Consent.SENT_AT, Long.toString(node.timeMs()));
         }
-        if (path.equals(SUBSCRIBE_PATH)) {
+        if (path.startsWith(SUBSCRIBE_PATH)) {
             headers.add(HttpHeaderNames.ACCEPT, WindowFrames.MEDIA_TYPE + ", " + RecordFormat.NDJSON.mediaType());
         }
         if (!node.runsPipelines()) {

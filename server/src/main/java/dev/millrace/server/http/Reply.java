@@ -1,5 +1,6 @@
 package dev.millrace.server.http;
 
+import io.netty.handler.codec.http.HttpHeaders;
 import dev.millrace.cluster.admission.CrowdRefusal;
 import dev.millrace.cluster.tables.TableVersion;
 import dev.millrace.records.ErrorCode;
@@ -56,6 +57,8 @@ sealed interface Reply permits Reply.Whole, Reply.Streamed, AckReply {
         default CharSequence contentType() {
             return RecordFormat.NDJSON.mediaType();
         }
+
+        default void addTo(HttpHeaders headers) {}
 
         /** The version of a table that it reads from. */
         default @Nullable TableVersion table() {

@@ -1,5 +1,7 @@
 package dev.millrace.server.http;
 
+import io.netty.handler.codec.http.HttpHeaders;
+import dev.millrace.records.SecondFeeds;
 import dev.millrace.cluster.access.NodeApi;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
@@ -20,6 +22,7 @@ final class SubscriptionReply implements Reply.Streamed, Subscriber {
     private final Executor thread;
     private final boolean framed;
     private final boolean tellsGoingOn;
+    private final boolean isSecond;
     private @Nullable ResultText text;
     private @Nullable Subscription subscription;
     private volatile @Nullable LineStream stream;
@@ -30,23 +33,36 @@ final class SubscriptionReply implements Reply.Streamed, Subscriber {
     private long otherBytes;
     private boolean failed;
 
-    private SubscriptionReply(Executor thread, boolean framed, boolean tellsGoingOn) {
+    private SubscriptionReply(Executor thread, boolean framed, boolean tellsGoingOn, boolean isSecond) {
+        this.isSecond = isSecond;
         this.framed = framed;
         this.tellsGoingOn = tellsGoingOn;
         this.thread = thread;
     }
 
     static CompletableFuture<SubscriptionReply> open(
-            NodeApi node, List<Cursor> cursors, Executor thread, HttpHeaders headers) {
+            NodeApi node, List<Cursor> cursors, Executor thread, HttpHeaders headers, boolean isSecond) {
         boolean framed = headers.containsValue(HttpHeaderNames.ACCEPT, WindowFrames.MEDIA_TYPE, true);
         SubscriptionReply reply =
-                new SubscriptionReply(thread, framed, framed || headers.containsValue("Prefer", "going-on", true));
+                new SubscriptionReply(thread, framed, framed || headers.containsValue("Prefer", "going-on", true), isSecond);
         return node.subscribe(cursors, reply).thenApplyAsync(reply::attach, thread);
     }
 
     @Override
     public CharSequence contentType() {
         return framed ? WindowFrames.MEDIA_TYPE : Reply.Streamed.super.contentType();
+    }
+
+    @Override
+    public void addTo(HttpHeaders headers) {
+        if (Objects.requireNonNull(subscription).welcomesSecond()) {
+            headers.add(SecondFeeds.WELCOME_HEADER, SecondFeeds.WELCOME);
+        }
+    }
+
+    @Override
+    public boolean isSecond() {
+        return isSecond;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.delivery;
 
+import dev.millrace.cluster.view.Races;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Listening;
 import dev.millrace.cluster.runtime.MemoryAccount;
@@ -55,6 +56,7 @@ final class Subscriptions implements Ticks.Listener {
     private final Set<OpenSubscription> awaiting = new LinkedHashSet<>();
     private final Pulse progress;
     private final Listening listening;
+    private final Races races;
 
     /** Of users' subscriptions, as is the next. */
     private int userCount;
@@ -75,6 +77,7 @@ final class Subscriptions implements Ticks.Listener {
         memory = environment.memory().share(MemoryUse.SUBSCRIBERS);
         progress = new Pulse(environment.loop(), this::untilNextBeatMs, this::beat);
         listening = new Listening(environment.clock());
+        races = new Races(view.topology(), messenger.headway());
     }
 
     /** The view must be fresh. */
@@ -315,6 +318,22 @@ final class Subscriptions implements Ticks.Listener {
         }
     }
 
+    boolean takesSeconds() {
+        return races.mayGrow() && !slow && isHalfEmpty();
+    }
+
+    static MillraceException noRoomForSeconds() {
+        return new MillraceException(
+                ErrorCode.OVERLOADED, "this node has no room for a second feed just now", RETRY_AFTER_MS);
+    }
+
+    /** Second feeds never take the room that a first might need. */
+    private boolean isHalfEmpty() {
+        return 2 * userCount <= Limits.SUBSCRIPTIONS_PER_NODE
+                && 2 * trackCount <= Limits.FOLLOWED_QUERIES_PER_NODE
+                && 2 * memory.usedBytes() <= memory.limitBytes();
+    }
+
     private long untilNextBeatMs() {
         long leastMs = PROGRESS_MS / 2;
         return leastMs
@@ -328,6 +347,8 @@ final class Subscriptions implements Ticks.Listener {
             if (cutOff) {
                 subscription.fail(new MillraceException(
                         ErrorCode.UNAVAILABLE, "this node has had no tick for 2 s; resume on another node"));
+            } else if (subscription.isSecond() && !(races.areOn() && isHalfEmpty() && !subscription.isSlow())) {
+                subscription.fail(noRoomForSeconds());
             } else if (memory.isFull() && memory.usedBytes() > FEW_BYTES && subscription.isHoarding()) {
                 shed(subscription);
             } else {

@@ -1,0 +1,141 @@
+package dev.millrace.client.transport;
+
+import dev.millrace.records.wire.Bytes;
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.http.HttpResponse;
+import java.io.IOException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows what a {@link LineFeed} does, on another node. Nothing depends on it: whatever goes wrong, it hangs up and tries again later, and
+ * says nothing of its node's health. Used only on the route's thread.
+ */
+public final class SecondFeed {
+    /** What the lines mean. An exception from either method ends the first feed too. */
+    public interface Reader {
+        /** Asks for everything after what either feed has brought. Null while that is not worth asking twice. */
+        @Nullable
+        Request nextRequest();
+
+        /** Takes one or more whole lines, valid during the call. Returns whether the reply is of any further use. */
+        boolean onLines(Bytes lines) throws IOException;
+    }
+
+    private static final long SHORTEST_REST_MS = 500;
+    private static final long LONGEST_REST_MS = 16_000;
+    private static final long SILENCE_MS = 2000;
+
+    private final Route route;
+    private final Reader reader;
+    private final Executor guard;
+    private @Nullable Attempt current;
+    private @Nullable Node lastTried;
+    private long restMs = SHORTEST_REST_MS;
+    private long restsUntilMs = Long.MIN_VALUE;
+
+    /** The guard runs the reader's steps, and hands their failures to whoever waits for the first feed. */
+    SecondFeed(Route route, Reader reader, Executor guard) {
+        this.route = route;
+        this.reader = reader;
+        this.guard = guard;
+    }
+
+    /** Call it often, with the first feed's node. */
+    void review(Node first, boolean isWelcome) {
+        long nowMs = Dispatcher.nowMs();
+        if (current == null) {
+            if (isWelcome && nowMs >= restsUntilMs) {
+                connect(first);
+            }
+        } else if (current.node == first || nowMs - current.heardAtMs > SILENCE_MS) {
+            hangUp();
+        }
+    }
+
+    /** The rest doubles unless the reply lasted, and is drawn at random, so that a node which sends all away does not get them back together. */
+    void hangUp() {
+        if (current != null) {
+            long nowMs = Dispatcher.nowMs();
+            boolean lasted = nowMs - current.begunAtMs > LONGEST_REST_MS;
+            restMs = lasted ? SHORTEST_REST_MS : Math.min(LONGEST_REST_MS, 2 * restMs);
+            restsUntilMs = nowMs + ThreadLocalRandom.current().nextLong(restMs / 2, restMs);
+            if (!current.ended) {
+                current.connection.close();
+            }
+            current = null;
+        }
+    }
+
+    private void connect(Node first) {
+        Node node = route.best(each -> each == first || each == lastTried);
+        Request request = node == null || node.health() != Node.Health.WELL ? null : reader.nextRequest();
+        if (node == null || request == null) {
+            lastTried = null;
+            restsUntilMs = Dispatcher.nowMs() + SHORTEST_REST_MS;
+            return;
+        }
+        lastTried = node;
+        Attempt attempt = new Attempt(node);
+        current = attempt;
+        attempt.connection.send(request, attempt);
+    }
+
+    private final class Attempt implements Connection.Receiver {
+        private final Node node;
+        private final Connection connection;
+        private final LineBuffer buffer = new LineBuffer();
+        private final long begunAtMs = Dispatcher.nowMs();
+        private long heardAtMs = begunAtMs;
+        private boolean isServed;
+        private boolean ended;
+
+        Attempt(Node node) {
+            this.node = node;
+            connection = route.dispatcher().poolFor(node).take();
+        }
+
+        @Override
+        public void onHead(HttpResponse head) {
+            isServed = head.status().code() == 200;
+        }
+
+        @Override
+        public void onContent(ByteBuf content) {
+            heardAtMs = Dispatcher.nowMs();
+            if (isServed) {
+                buffer.append(content);
+                guard.execute(this::readLines);
+            }
+        }
+
+        private void readLines() {
+            try {
+                if (!reader.onLines(buffer.wholeLines())) {
+                    hangUp();
+                }
+            } catch (IOException e) {
+                throw Json.malformed(String.valueOf(e.getMessage()));
+            }
+            buffer.dropWholeLines();
+        }
+
+        @Override
+        public void onEnd() {
+            ended = true;
+            giveUp();
+        }
+
+        @Override
+        public void onFailure(Throwable cause) {
+            giveUp();
+        }
+
+        private void giveUp() {
+            if (current == this) {
+                hangUp();
+            }
+        }
+    }
+}
