@@ -12,7 +12,7 @@ import java.util.List;
  */
 final class LeadChoice {
     /** More than one pause can add to a node's delay. */
-    private static final long QUICKER_BY_MS = 10;
+    private static final long QUICKER_BY_MS = 8;
 
     /** By now every voter has reported to a new leader. */
     private static final long SHORTEST_LEAD_MS = 600;
@@ -59,7 +59,7 @@ final class LeadChoice {
                     return voter != null
                             && reports.of(voter) != null
                             && !view.isDegraded(voter)
-                            && 2 * reports.ownDelayMs(voter) + QUICKER_BY_MS <= ownMs;
+                            && reports.ownDelayMs(voter) + QUICKER_BY_MS <= ownMs;
                 })
                 .toList();
         offeredAt = quicker.isEmpty() ? offeredAt : view.time();
