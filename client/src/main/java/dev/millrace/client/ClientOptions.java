@@ -11,7 +11,8 @@ import java.time.Duration;
  * @param secondFeeds whether a subscription also follows a second node, where the cluster has CPU for that. Neither node's pauses then delay a
  *     window, but each is sent twice
  */
-public record ClientOptions(int threads, int connections, Duration timeout, Credentials credentials, boolean secondFeeds) {
+public record ClientOptions(
+        int threads, int connections, Duration timeout, Credentials credentials, boolean secondFeeds) {
     public static final ClientOptions DEFAULTS = new ClientOptions(
             Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 2)),
             4096,

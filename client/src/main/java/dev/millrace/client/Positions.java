@@ -1,10 +1,10 @@
 package dev.millrace.client;
 
-import java.util.Arrays;
 import dev.millrace.client.transport.Json;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -111,7 +111,8 @@ final class Positions {
 
     /** What a second feed may ask for: the names that have a query. There are none until all of them have a place to go on from. */
     synchronized List<Cursor> toRace() {
-        boolean arePlaced = !awaitingRaised.intersects(live) && live.stream().allMatch(index -> position(index) != UNKNOWN);
+        boolean arePlaced =
+                !awaitingRaised.intersects(live) && live.stream().allMatch(index -> position(index) != UNKNOWN);
         return arePlaced ? live.stream().mapToObj(this::cursor).toList() : List.of();
     }
 

@@ -1,8 +1,5 @@
 package dev.millrace.client;
 
-import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonToken;
 import dev.millrace.client.transport.Json;
 import dev.millrace.client.transport.LineFeed;
 import dev.millrace.client.transport.Request;
@@ -10,16 +7,9 @@ import dev.millrace.client.transport.Route;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Notice;
-import dev.millrace.records.WindowFrames;
-import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.Bytes;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.List;
-import java.util.OptionalLong;
 import java.util.stream.IntStream;
 
 /** Reads a subscription's lines, keeps its positions, and calls its listener. */

@@ -2,9 +2,9 @@ package dev.millrace.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.client.FakeNode.Received;
 import dev.millrace.client.transport.Request;
 import dev.millrace.client.transport.Transport;
-import dev.millrace.client.FakeNode.Received;
 import dev.millrace.records.SecondFeeds;
 import dev.millrace.records.wire.Bytes;
 import java.io.IOException;
@@ -52,7 +52,8 @@ class SecondFeedTest {
     };
 
     /** Its feeds are never started, so the tests give the readers their lines. */
-    private final Transport transport = new Transport(List.of(URI.create("http://127.0.0.1:1")), 1, 1, Credentials.NONE);
+    private final Transport transport =
+            new Transport(List.of(URI.create("http://127.0.0.1:1")), 1, 1, Credentials.NONE);
 
     private Positions positions;
     private ResultReader first;

@@ -150,7 +150,12 @@ final class Parts {
 
         sinks = new SinkHost(environment, ticks, delivery, alarms, receivers, this::clusterId);
         timedProducers = log.holdUps().producers();
-        slowness = new SlownessMeter(environment, messenger, ticks, log.history()::syncMs, log.holdUps().pauses()::usualWaitMs);
+        slowness = new SlownessMeter(
+                environment,
+                messenger,
+                ticks,
+                log.history()::syncMs,
+                log.holdUps().pauses()::usualWaitMs);
         DefinitionTexts texts = new DefinitionTexts(messenger, ticks, sequencer);
         Outdated outdated = new Outdated(environment, ticks, texts);
         sql = new SqlRequests(environment, ticks, log.history(), texts, alarms::readForCluster);

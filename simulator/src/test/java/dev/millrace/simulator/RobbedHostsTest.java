@@ -12,6 +12,7 @@ import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.records.Ack;
 import dev.millrace.simulator.world.Machine;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +28,7 @@ class RobbedHostsTest {
             "SELECT COUNT(*) AS n FROM TUMBLE(s, accepted_at, INTERVAL '1' SECOND) GROUP BY window_end";
     private static final int SPACIOUS = 16;
 
+    private final List<CompletableFuture<Ack>> acks = new ArrayList<>();
     private Scene scene;
 
     @ParameterizedTest
@@ -84,23 +86,28 @@ class RobbedHostsTest {
         assertThat(leader()).isNotEqualTo(first);
         scene.world.runFor(4_000);
         assertThat(scene.windows()).isNotEmpty().noneMatch(ResultLine.Window::gap);
+        assertThat(acks).noneMatch(CompletableFuture::isCompletedExceptionally);
     }
 
     @Test
-    void shardsBeginToLeaveAPlainlySlowNodeOnceItIsDegraded() {
+    void aShardMovesAtOnceWhenASecondOfItsReplicasIsSlow() {
         begin(SPACIOUS);
         ShardId shard = shardOfQuery();
         List<String> replicas = replicasOf(shard);
         load(indexOf(address -> !replicas.contains(address)));
-        Member slow = Objects.requireNonNull(view().member(replicas.get(0)));
 
-        scene.world.machine(slow.address()).setCpuTaskMicros(300_000);
-        assertThat(scene.world.runUntil(() -> view().isSlow(slow), 10_000)).isTrue();
-        scene.world.runFor(100);
+        slowDownUntilDegraded(replicas.get(0));
+        assertThat(replicasOf(shard)).isEqualTo(replicas);
+
+        slowDownUntilDegraded(replicas.get(1));
         assertThat(replicasOf(shard)).hasSize(ClusterView.COPIES + 1);
+    }
 
-        scene.world.runFor(5_000);
-        assertThat(replicasOf(shard)).hasSize(ClusterView.COPIES).doesNotContain(slow.address());
+    private void slowDownUntilDegraded(String address) {
+        scene.world.machine(address).setCpuTaskMicros(300_000);
+        assertThat(scene.world.runUntil(() -> view().isSlow(Objects.requireNonNull(view().member(address))), 10_000))
+                .isTrue();
+        scene.world.runFor(300);
     }
 
     @ParameterizedTest
@@ -133,7 +140,7 @@ class RobbedHostsTest {
     }
 
     private void load(int entry) {
-        scene.world.every(10, () -> scene.ingest(entry, 1, 1));
+        scene.world.every(10, () -> acks.add(scene.ingest(entry, 1, 1)));
     }
 
     private void rob(Machine machine, long sliceMs, int slices) {
@@ -150,7 +157,9 @@ class RobbedHostsTest {
     }
 
     private List<String> replicasOf(ShardId shard) {
-        return view().replicaMembers(shard.partition()).stream().map(Member::address).toList();
+        return view().replicaMembers(shard.partition()).stream()
+                .map(Member::address)
+                .toList();
     }
 
     private int indexOf(Predicate<String> suits) {

@@ -1,8 +1,8 @@
 package dev.millrace.client.transport;
 
-import dev.millrace.records.SecondFeeds;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
+import dev.millrace.records.SecondFeeds;
 import dev.millrace.records.wire.Bytes;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpResponse;

@@ -1,6 +1,5 @@
 package dev.millrace.server.http;
 
-import io.netty.handler.codec.http.HttpHeaders;
 import dev.millrace.cluster.admission.CrowdRefusal;
 import dev.millrace.cluster.tables.TableVersion;
 import dev.millrace.records.ErrorCode;
@@ -9,6 +8,7 @@ import dev.millrace.records.MillraceException;
 import dev.millrace.records.text.RecordFormat;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.util.AsciiString;
 import java.util.HashMap;
 import java.util.Map;

@@ -1,12 +1,11 @@
 package dev.millrace.server.http;
 
-import io.netty.handler.codec.http.HttpHeaders;
-import dev.millrace.records.SecondFeeds;
 import dev.millrace.cluster.access.NodeApi;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.delivery.Subscriber;
 import dev.millrace.cluster.delivery.Subscription;
+import dev.millrace.records.SecondFeeds;
 import dev.millrace.records.WindowFrames;
 import dev.millrace.server.runtime.TaskCpu;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -43,8 +42,8 @@ final class SubscriptionReply implements Reply.Streamed, Subscriber {
     static CompletableFuture<SubscriptionReply> open(
             NodeApi node, List<Cursor> cursors, Executor thread, HttpHeaders headers, boolean isSecond) {
         boolean framed = headers.containsValue(HttpHeaderNames.ACCEPT, WindowFrames.MEDIA_TYPE, true);
-        SubscriptionReply reply =
-                new SubscriptionReply(thread, framed, framed || headers.containsValue("Prefer", "going-on", true), isSecond);
+        SubscriptionReply reply = new SubscriptionReply(
+                thread, framed, framed || headers.containsValue("Prefer", "going-on", true), isSecond);
         return node.subscribe(cursors, reply).thenApplyAsync(reply::attach, thread);
     }
 

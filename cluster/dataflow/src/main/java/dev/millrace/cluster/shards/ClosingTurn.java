@@ -1,9 +1,9 @@
 package dev.millrace.cluster.shards;
 
-import dev.millrace.cluster.view.Races;
 import dev.millrace.cluster.runtime.PeerHealth;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Member;
+import dev.millrace.cluster.view.Races;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.Topology;
 

@@ -1,6 +1,5 @@
 package dev.millrace.cluster.shards;
 
-import dev.millrace.cluster.view.Races;
 import dev.millrace.cluster.log.batches.BatchSource;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.MemoryAccount;
@@ -11,6 +10,7 @@ import dev.millrace.cluster.ticks.ShardBudget;
 import dev.millrace.cluster.ticks.Starts;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Races;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**

@@ -1,6 +1,5 @@
 package dev.millrace.cluster.shards;
 
-import dev.millrace.cluster.view.Races;
 import dev.millrace.cluster.coverage.LanePartial;
 import dev.millrace.cluster.delivery.Delivery;
 import dev.millrace.cluster.log.Log;
@@ -20,6 +19,7 @@ import dev.millrace.cluster.ticks.Starts;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.Member;
+import dev.millrace.cluster.view.Races;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.Tick;
 import dev.millrace.engine.Lane;

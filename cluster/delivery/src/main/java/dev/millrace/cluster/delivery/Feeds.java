@@ -1,6 +1,5 @@
 package dev.millrace.cluster.delivery;
 
-import dev.millrace.cluster.view.Races;
 import dev.millrace.cluster.delivery.FeedMessages.KeepFollowing;
 import dev.millrace.cluster.delivery.FeedMessages.ResultSpan;
 import dev.millrace.cluster.delivery.FeedMessages.ResultSpans;
@@ -9,6 +8,7 @@ import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.runtime.Pulse;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Races;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.engine.Lane;
 import java.util.ArrayList;
@@ -59,9 +59,10 @@ final class Feeds {
     /** Gathering saves writes, so a node that is racing does without it. */
     private void takeSecond(Feed first, long end, Runnable dispatch) {
         gathering.take(
-                races.areOn() || ShardId.allOf(Lane.WHOLE_SECONDS)
-                        .map(feeds::get)
-                        .allMatch(feed -> feed == null || feed.equals(first) || feed.position() >= end),
+                races.areOn()
+                        || ShardId.allOf(Lane.WHOLE_SECONDS)
+                                .map(feeds::get)
+                                .allMatch(feed -> feed == null || feed.equals(first) || feed.position() >= end),
                 dispatch);
     }
 

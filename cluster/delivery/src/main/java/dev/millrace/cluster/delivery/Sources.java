@@ -1,11 +1,11 @@
 package dev.millrace.cluster.delivery;
 
-import dev.millrace.cluster.view.Races;
 import dev.millrace.cluster.delivery.FeedMessages.ResultSpan;
 import dev.millrace.cluster.results.ReplicaRead;
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Races;
 import dev.millrace.cluster.view.ShardId;
 import java.util.ArrayList;
 import java.util.Collections;

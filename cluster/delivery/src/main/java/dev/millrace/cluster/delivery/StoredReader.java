@@ -163,7 +163,10 @@ final class StoredReader {
             ShardId shard, long place, Record request, Consumer<ReadReply> then, Consumer<MillraceException> onError) {
         boolean isOfRows = request instanceof ReadRows;
         ReplicaRead.Context context = new ReplicaRead.Context(
-                environment, messenger, view, () -> isOfRows ? feeds.replicasWithNewest(shard) : feeds.rankedReplicas(shard));
+                environment,
+                messenger,
+                view,
+                () -> isOfRows ? feeds.replicasWithNewest(shard) : feeds.rankedReplicas(shard));
         ReplicaRead.start(context, request, Delivery.CUT_OFF_MS, isOfRows ? haste : null, reply -> {
             turns.finish(shard);
             Record asked = request instanceof SkimResults skim ? skim.read() : request;

@@ -1,6 +1,5 @@
 package dev.millrace.cluster.delivery;
 
-import dev.millrace.cluster.view.Races;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Listening;
 import dev.millrace.cluster.runtime.MemoryAccount;
@@ -15,6 +14,7 @@ import dev.millrace.cluster.view.Fork;
 import dev.millrace.cluster.view.LastEnds;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.cluster.view.Races;
 import dev.millrace.cluster.view.Tick;
 import dev.millrace.engine.Lane;
 import dev.millrace.records.ErrorCode;

@@ -1,6 +1,5 @@
 package dev.millrace.cluster.control;
 
-import dev.millrace.cluster.view.Races;
 import dev.millrace.cluster.consensus.Consensus;
 import dev.millrace.cluster.placement.PlacementController;
 import dev.millrace.cluster.progress.Progress;
@@ -17,6 +16,7 @@ import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClockDoubt;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
+import dev.millrace.cluster.view.Races;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.Submission;
 import java.util.ArrayList;

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 
 /**
  * The leader's one verdict on a node: it is <em>degraded</em> while it is down, is starting, or is much slower than
@@ -135,7 +136,7 @@ final class NodeHealth {
             // Less than plain slowness may be a run of hiccups, so it must outlast the samples that first showed it.
             long afterMs = plainlySlow.contains(member.id()) ? DEGRADED_AFTER_MS : 2 * DEGRADED_AFTER_MS;
             if (isSlow && standing.slowMs >= afterMs && (isHeldSlow(member) || room-- > 0)) {
-                holdSlow(standing, plainlySlow.contains(member.id()) && mayMoveShardsAtOnce());
+                holdSlow(standing, leavesAShardNoRace(member));
             }
         }
         List<Integer> heldSlow = idsOf(this::isHeldSlow);
@@ -182,9 +183,18 @@ final class NodeHealth {
         return view.time() < standingOf(member).slowUntil;
     }
 
-    /** There are nodes to spare, and the shards' best replicas have time to give them checkpoints. */
-    private boolean mayMoveShardsAtOnce() {
-        return view.topology().isSpacious() && view.shardsLateMs() == 0;
+    /**
+     * The quickest replica answers, so one slow one costs nothing. With a second, every pause of the last one's host delays results. Shards that
+     * are late in any case have no time to give checkpoints.
+     */
+    private boolean leavesAShardNoRace(Member slow) {
+        return view.topology().isSpacious()
+                && view.shardsLateMs() == 0
+                && IntStream.range(0, ClusterView.PARTITIONS)
+                        .mapToObj(view::replicaMembers)
+                        .filter(replicas -> replicas.size() == ClusterView.COPIES && replicas.contains(slow))
+                        .flatMap(List::stream)
+                        .anyMatch(other -> other.id() != slow.id() && view.isSlow(other));
     }
 
     private void holdSlow(Standing standing, boolean losesShardsAtOnce) {

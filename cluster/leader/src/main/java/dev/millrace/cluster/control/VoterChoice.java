@@ -1,6 +1,5 @@
 package dev.millrace.cluster.control;
 
-import java.util.function.Predicate;
 import dev.millrace.cluster.placement.Candidates;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
@@ -10,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** Decides which nodes are voters. */
 final class VoterChoice {
@@ -33,7 +33,8 @@ final class VoterChoice {
     }
 
     List<String> wantedVoters(List<String> voters) {
-        Comparator<Member> ownersLast = Comparator.comparing(this::shouldMakeWay).thenComparing(view.topology()::isOwner);
+        Comparator<Member> ownersLast =
+                Comparator.comparing(this::shouldMakeWay).thenComparing(view.topology()::isOwner);
         List<Member> members =
                 voters.stream().map(view::member).filter(Objects::nonNull).toList();
         // A founder that has yet to join keeps its place for as long as a dead voter would.
@@ -53,7 +54,8 @@ final class VoterChoice {
         }
         Member leaving = next.size() == count && count > 0 ? Candidates.worst(next, reports, ownersLast) : null;
         next.remove(leaving);
-        Comparator<Member> quickest = Comparator.comparing(reports::isCold).thenComparing(ownersLast).thenComparing(reports.quickestFirst());
+        Comparator<Member> quickest =
+                Comparator.comparing(reports::isCold).thenComparing(ownersLast).thenComparing(reports.quickestFirst());
         Member added = Candidates.best(view, next, members, quickest);
         if (leaving != null) {
             boolean isQuicker = added != null && shouldMakeWay(leaving) && !view.isDegraded(added);

@@ -33,8 +33,9 @@ final class Backlogs {
     void review() {
         long stepMs = Math.min(LONGEST_STEP_MS, view.time() - reviewedAt);
         reviewedAt = view.time();
-        List<Member> members =
-                view.topology().active().stream().filter(member -> !evidence.isCold(member)).toList();
+        List<Member> members = view.topology().active().stream()
+                .filter(member -> !evidence.isCold(member))
+                .toList();
         long[] sorted =
                 members.stream().mapToLong(evidence::expectedDelayMs).sorted().toArray();
         for (Member member : members) {

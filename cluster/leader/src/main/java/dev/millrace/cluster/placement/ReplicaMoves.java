@@ -1,6 +1,5 @@
 package dev.millrace.cluster.placement;
 
-import java.util.Comparator;
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
@@ -9,6 +8,7 @@ import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Redundancy;
 import dev.millrace.cluster.view.ShardId;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +42,8 @@ final class ReplicaMoves {
         this.view = view;
         this.evidence = evidence;
         loads = new NodeLoads(view);
-        warmestFirst = Comparator.comparing(this::isStarting).thenComparing(loads).thenComparing(evidence.quickestFirst());
+        warmestFirst =
+                Comparator.comparing(this::isStarting).thenComparing(loads).thenComparing(evidence.quickestFirst());
         headroom = new Headroom(view, evidence);
         view.members().stream().filter(evicted).forEach(member -> loads.add(member, NodeLoads.AVOIDED));
         view.members().stream().filter(backlogs::includes).forEach(member -> loads.add(member, NodeLoads.BACKLOGGED));
@@ -174,7 +175,8 @@ final class ReplicaMoves {
         }
         // Only to mend a shard is its work handed to a node that is still warming up, or to one that is slow.
         boolean isTooSoon = added != null
-                && ((isStarting(added) && !isStarting(leaving)) || (view.isDegraded(added) && !view.isDegraded(leaving)))
+                && ((isStarting(added) && !isStarting(leaving))
+                        || (view.isDegraded(added) && !view.isDegraded(leaving)))
                 && !Candidates.isUnfit(leaving, evidence);
         if (added == null
                 || isTooSoon

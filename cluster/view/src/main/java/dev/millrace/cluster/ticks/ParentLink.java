@@ -1,13 +1,13 @@
 package dev.millrace.cluster.ticks;
 
-import dev.millrace.cluster.ticks.TreeMessages.FollowTicksToo;
-import dev.millrace.cluster.view.Races;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.ticks.TreeMessages.FollowTicks;
+import dev.millrace.cluster.ticks.TreeMessages.FollowTicksToo;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
+import dev.millrace.cluster.view.Races;
 import dev.millrace.cluster.view.Topology;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
@@ -119,7 +119,8 @@ final class ParentLink {
         boolean isRacing = nowMs >= oneWayUntilMs && submissions.sinceBatchMs() < SECOND_WAY_MS && racesParent();
         boolean begins = nowMs >= secondWayUntilMs
                 && (isRacing
-                        || (submissions.batchWaitMs() > graceMs() - view.topology().tickPeriodMs()
+                        || (submissions.batchWaitMs()
+                                        > graceMs() - view.topology().tickPeriodMs()
                                 && !view.topology().relays().isEmpty()));
         if (begins || isRacing) {
             secondWayUntilMs = nowMs + SECOND_WAY_MS;

@@ -34,7 +34,8 @@ public final class SlownessMeter {
     private int turn;
     private long nextSampleAtMs = Long.MIN_VALUE;
 
-    public SlownessMeter(Environment environment, Messenger messenger, Ticks ticks, LongSupplier syncMs, LongSupplier waitMs) {
+    public SlownessMeter(
+            Environment environment, Messenger messenger, Ticks ticks, LongSupplier syncMs, LongSupplier waitMs) {
         this.environment = environment;
         this.messenger = messenger;
         this.ticks = ticks;

@@ -1,10 +1,10 @@
 package dev.millrace.cluster.ticks;
 
-import dev.millrace.cluster.ticks.TreeMessages.FollowTicksToo;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.ticks.TreeMessages.FollowTicks;
+import dev.millrace.cluster.ticks.TreeMessages.FollowTicksToo;
 import dev.millrace.cluster.ticks.TreeMessages.NoNews;
 import dev.millrace.cluster.ticks.TreeMessages.OtherLog;
 import dev.millrace.cluster.ticks.TreeMessages.TickRun;
