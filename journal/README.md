@@ -113,6 +113,7 @@ Each file records one design decision: the problem, what was tried and measured,
 - [promises-again](promises-again.md): Checking every promise again
 - [prompt-in-overload](prompt-in-overload.md): Keeping accepted records prompt in an overload
 - [python-client](python-client.md): The Python client
+- [run-speed](run-speed.md): The speed of `run` over a large file
 - [slow-hosts-on-one-machine](slow-hosts-on-one-machine.md): Stolen time on one machine, and the trace of slow seconds
 - [queries-over-queries](queries-over-queries.md): Queries over queries
 - [quick-failover](quick-failover.md): Failing over within 300 ms

@@ -4,6 +4,7 @@ import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Schema;
+import dev.millrace.records.encoding.Words;
 import dev.millrace.records.text.CsvLayout;
 import dev.millrace.records.text.Dialect;
 import dev.millrace.records.text.RecordFormat;
@@ -137,7 +138,18 @@ final class RecordSplitter {
         if (awaitsHeader) {
             takeHeader();
         }
-        while (!awaitsHeader && scanned < filled) {
+        if (!awaitsHeader) {
+            findLastRecord();
+        }
+    }
+
+    /** Before the first quote, every line is a record. */
+    private void findLastRecord() {
+        int lineStart = inQuotes ? scanned : csv ? Words.indexOf(buffer, scanned, filled, '"') : filled;
+        while (lineStart > scanned && buffer[lineStart - 1] != layout.lineEnd()) {
+            lineStart--;
+        }
+        for (scanned = Math.max(scanned, lineStart - 1); scanned < filled; ) {
             if (endsRecord(buffer[scanned++])) {
                 cut = scanned;
             }
@@ -181,10 +193,6 @@ final class RecordSplitter {
     }
 
     private int countLines(byte[] text, int length) {
-        int lines = 0;
-        for (int index = 0; index < length; index++) {
-            lines += text[index] == layout.lineEnd() ? 1 : 0;
-        }
-        return lines;
+        return Words.count(text, length, layout.lineEnd());
     }
 }

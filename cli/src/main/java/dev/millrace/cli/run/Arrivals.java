@@ -114,15 +114,19 @@ final class Arrivals {
                         .filter(time -> time != NO_TIME)
                         .findFirst()
                         .orElse(NO_TIME);
+        boolean isInOrder = true;
         for (int row = 0; row < times.length; row++) {
             previous = times[row] == NO_TIME && !isTable ? previous : times[row];
+            isInOrder &= row == 0 || previous >= times[row - 1];
             times[row] = previous;
             ColumnVector arrivals = batches.get(row / ColumnBatch.MAX_ROWS).column(arrivalColumn());
             arrivals.longs[row % ColumnBatch.MAX_ROWS] = previous;
         }
         batches.forEach(batch -> batch.column(arrivalColumn()).mayHaveNulls = false);
         int[] order = IntStream.range(0, times.length).toArray();
-        IntArrays.mergeSort(order, (one, other) -> Long.compare(times[one], times[other]));
+        if (!isInOrder) {
+            IntArrays.mergeSort(order, (one, other) -> Long.compare(times[one], times[other]));
+        }
         return order.length == 0
                 ? new Sorted(List.of(), NO_TIME, NO_TIME, false, above, null)
                 : new Sorted(
@@ -172,9 +176,18 @@ final class Arrivals {
     private List<Bytes> encode(List<ColumnBatch> batches, int[] order) {
         List<Bytes> blocks = new ArrayList<>();
         RowsWriter writer = new RowsWriter(blockTypes());
-        for (int place = 0; place < order.length; place++) {
-            writer.write(batches.get(order[place] / ColumnBatch.MAX_ROWS), order[place] % ColumnBatch.MAX_ROWS, 1);
-            if (writer.rowCount() == SortedRun.BLOCK_ROWS || place == order.length - 1) {
+        for (int place = 0; place < order.length; ) {
+            int row = order[place] % ColumnBatch.MAX_ROWS;
+            int most = Math.min(
+                    order.length - place,
+                    Math.min(ColumnBatch.MAX_ROWS - row, SortedRun.BLOCK_ROWS - writer.rowCount()));
+            int count = 1;
+            while (count < most && order[place + count] == order[place] + count) {
+                count++;
+            }
+            writer.write(batches.get(order[place] / ColumnBatch.MAX_ROWS), row, count);
+            place += count;
+            if (writer.rowCount() == SortedRun.BLOCK_ROWS || place == order.length) {
                 blocks.add(writer.finish().bytes());
             }
         }

@@ -2,7 +2,6 @@ package dev.millrace.cli.run;
 
 import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.ColumnType;
-import dev.millrace.records.ColumnVector;
 import dev.millrace.records.Invariants;
 import dev.millrace.records.encoding.RowsReader;
 import dev.millrace.records.encoding.RowsWriter;
@@ -12,6 +11,8 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,17 +46,24 @@ final class SortedRun {
             return bytes > 0;
         }
 
-        private void take(ColumnBatch rows, int row) {
-            for (int index = 0; index < rows.columnCount(); index++) {
-                ColumnVector column = rows.column(index);
-                boolean hasText = column.type == ColumnType.VARCHAR && !column.isNull(row);
-                bytes -= Long.BYTES + (hasText ? 3L * column.texts[row].length() : 0);
-            }
+        /** Takes rows from the first on, at least one and none from the last on. Returns where it stopped. */
+        private int take(ColumnBatch rows, int[] textColumns, int first, int last) {
+            int row = first;
+            do {
+                bytes -= (long) Long.BYTES * rows.columnCount();
+                for (int index : textColumns) {
+                    bytes -= rows.column(index).isNull(row)
+                            ? 0
+                            : 3L * rows.column(index).texts[row].length();
+                }
+            } while (++row < last && isLeft());
+            return row;
         }
     }
 
     final Arrivals arrivals;
     private final FileChannel scratch;
+    private final int[] textColumns;
     private long position;
     private long end;
     private long lastTime;
@@ -66,6 +74,10 @@ final class SortedRun {
     SortedRun(Arrivals arrivals, FileChannel scratch, long firstTime) throws IOException {
         this.arrivals = arrivals;
         this.scratch = scratch;
+        List<ColumnType> types = arrivals.blockTypes();
+        textColumns = IntStream.range(0, types.size())
+                .filter(index -> types.get(index) == ColumnType.VARCHAR)
+                .toArray();
         position = scratch.position();
         nextTime = firstTime;
     }
@@ -99,9 +111,11 @@ final class SortedRun {
         ColumnBatch rows = block != null ? block : readBlock(new ColumnBatch(arrivals.blockTypes(), BLOCK_ROWS));
         long[] times = rows.column(arrivals.arrivalColumn()).longs;
         int from = row;
-        do {
-            room.take(rows, row++);
-        } while (row < rows.rowCount() && times[row] <= through && room.isLeft());
+        int due = from + 1;
+        while (due < rows.rowCount() && times[due] <= through) {
+            due++;
+        }
+        row = room.take(rows, textColumns, from, due);
         into.write(rows, from, row - from);
         long last = times[row - 1];
         block = row < rows.rowCount() ? rows : position < end ? readBlock(rows) : null;

@@ -21,7 +21,6 @@ import java.util.stream.Collectors;
 /** One run of some queries over files that have been read. */
 final class Trial {
     private static final int TICKS_BETWEEN_CHECKS = 64;
-    private static final int TICK_BYTES = 1 << 20;
 
     private final Script script;
     private final Map<String, ResultShape> shown = new HashMap<>();
@@ -109,18 +108,18 @@ final class Trial {
         List<String> stops = new ArrayList<>();
         long rows = 0;
         long ticks = 0;
-        for (Timeline.Tick tick = timeline.next(grainMs, TICK_BYTES);
-                tick != null;
-                tick = timeline.next(grainMs, TICK_BYTES)) {
-            // Only a table's changes can go on past the last record.
-            if (tick.last() < endsAt) {
-                replay.take(tick, timeless ? ticks : Math.max(startsAt, tick.last()));
-            }
-            rows += tick.rows().rowCount();
-            if (++ticks % TICKS_BETWEEN_CHECKS == 0) {
-                progress.show(rows, (double) rows / rowCount);
-                if (readerHasGone.getAsBoolean()) {
-                    return stops;
+        try (TicksAhead ahead = new TicksAhead(timeline, grainMs)) {
+            for (Timeline.Tick tick = ahead.next(); tick != null; tick = ahead.next()) {
+                // Only a table's changes can go on past the last record.
+                if (tick.last() < endsAt) {
+                    replay.take(tick, timeless ? ticks : Math.max(startsAt, tick.last()));
+                }
+                rows += tick.rows().rowCount();
+                if (++ticks % TICKS_BETWEEN_CHECKS == 0) {
+                    progress.show(rows, (double) rows / rowCount);
+                    if (readerHasGone.getAsBoolean()) {
+                        return stops;
+                    }
                 }
             }
         }

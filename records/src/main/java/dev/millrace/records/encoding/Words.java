@@ -42,6 +42,27 @@ public final class Words {
         return below(word ^ (value * ONES), 1);
     }
 
+    /** How many of the text's first bytes have this value, which is not 0. */
+    public static int count(byte[] text, int length, int value) {
+        int count = 0;
+        for (int position = 0; position < length; position += Long.BYTES) {
+            long differences = at(text, position, length) ^ (value * ONES);
+            count += Long.bitCount(~(((differences & ~HIGH_BITS) + ~HIGH_BITS) | differences) & HIGH_BITS);
+        }
+        return count;
+    }
+
+    /** The first position in this stretch that has this value, which is not 0, or else its end. */
+    public static int indexOf(byte[] text, int from, int end, int value) {
+        for (int position = from; position < end; position += Long.BYTES) {
+            long marks = equal(at(text, position, end), value);
+            if (marks != 0) {
+                return position + before(marks);
+            }
+        }
+        return end;
+    }
+
     /** How many bytes come before the first that is marked, or 8 if none is. */
     public static int before(long marks) {
         return Long.numberOfTrailingZeros(marks) >>> 3;

@@ -47,6 +47,11 @@ record CalendarTime(LocalDateTime local, @Nullable ZoneOffset offset) {
 
     /** Null if the text is no time in this order, or with none, in any spelling that needs none. */
     static @Nullable CalendarTime parse(String text, @Nullable DateOrder order) {
+        CalendarTime usual = UsualTime.parse(text);
+        return usual != null ? usual : parseAny(text, order);
+    }
+
+    static @Nullable CalendarTime parseAny(String text, @Nullable DateOrder order) {
         Matcher parts = match(text, order);
         try {
             return parts == null ? null : new CalendarTime(withClock(dateOf(parts), parts), offsetOf(parts));
@@ -62,7 +67,7 @@ record CalendarTime(LocalDateTime local, @Nullable ZoneOffset offset) {
      * @param zone that of the times with no offset, if it was given
      */
     static void checkIsNoInterval(String text, @Nullable ZoneId zone, @Nullable DateOrder order) {
-        if (text.indexOf('-', text.length() - OFFSET_CHARS) < 0) {
+        if (text.indexOf('-', text.length() - OFFSET_CHARS) < 0 || UsualTime.parse(text) != null) {
             return;
         }
         Matcher parts = MAY_BE_INTERVAL.matcher(text);

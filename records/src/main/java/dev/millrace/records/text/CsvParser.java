@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -113,14 +114,23 @@ final class CsvParser extends AbstractBaseCsvCallbackHandler<Boolean> {
         if (header == null) {
             return new EncodedRows(Bytes.EMPTY, 0);
         }
-        EncodedRows regular = dialect.equals(Dialect.PLAIN) && !header.padded()
-                ? new CsvScanner(schema, header, header.recordsOf(text)).scan()
-                : null;
+        EncodedRows regular = scan(schema, header, text, dialect);
         return regular != null ? regular : parseFully(schema, header, text, dialect);
+    }
+
+    /** Null unless the body is regular, and each time is in a field of its own. */
+    static @Nullable EncodedRows scan(Schema schema, CsvHeader header, Bytes text, Dialect dialect) {
+        return !dialect.equals(Dialect.PLAIN) && new CsvParser(schema, dialect, header).joinsTimes()
+                ? null
+                : CsvScanner.scan(schema, header, text, dialect);
     }
 
     static EncodedRows parseFully(Schema schema, CsvHeader header, Bytes text, Dialect dialect) {
         return new CsvParser(schema, dialect, header).readRecords(header.recordsOf(text));
+    }
+
+    private boolean joinsTimes() {
+        return !displacedTimes.isEmpty() || Arrays.stream(halves).anyMatch(Objects::nonNull);
     }
 
     private EncodedRows readRecords(Bytes text) {

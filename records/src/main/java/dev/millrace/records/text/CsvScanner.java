@@ -1,8 +1,13 @@
 package dev.millrace.records.text;
 
 import dev.millrace.records.ColumnType;
+import dev.millrace.records.EncodedRows;
 import dev.millrace.records.Schema;
+import dev.millrace.records.encoding.Words;
 import dev.millrace.records.wire.Bytes;
+import java.nio.charset.StandardCharsets;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Regular CSV has as many fields in each record as in its header, and no padding around values. */
 final class CsvScanner extends RegularScanner {
@@ -13,11 +18,49 @@ final class CsvScanner extends RegularScanner {
     /** Whether the record so far is only separators, as a spreadsheet saves an empty row. */
     private boolean blank;
 
-    CsvScanner(Schema schema, CsvHeader header, Bytes records) {
-        super(schema, records);
+    /** Where the first record with a decimal point begins, and that number's field, start and end. */
+    private record Point(int recordAt, int field, int from, int to) {}
+
+    private boolean seeksPoint;
+    private @Nullable Point point;
+
+    private CsvScanner(Schema schema, CsvHeader header, Bytes records, Dialect dialect) {
+        super(schema, records, dialect);
+        seeksPoint = dialect.ofPart() != null;
         columns = header.columns();
         separator = header.separator();
         ignoresUnknownFields = schema.ignoresUnknownFields();
+    }
+
+    /** Null if the full parser must read the body. */
+    static @Nullable EncodedRows scan(Schema schema, CsvHeader header, Bytes body, Dialect dialect) {
+        if (header.padded() || !dialect.isRegular() || (dialect.isOfFile() && couldRepeat(schema, header, dialect))) {
+            return null;
+        }
+        Bytes records = header.recordsOf(body);
+        CsvScanner scanner = new CsvScanner(schema, header, records, dialect);
+        EncodedRows rows = scanner.scan();
+        Point point = scanner.point;
+        DecimalCommas marks = dialect.ofPart();
+        if (rows != null && point != null && marks != null) {
+            long linesBefore =
+                    scanner.stringOf(records.offset(), point.recordAt).lines().count();
+            marks.onPoint(
+                    header.lastLine() + linesBefore + 1,
+                    header.names().get(point.field),
+                    scanner.stringOf(point.from, point.to).replace("\"", ""));
+        }
+        return rows;
+    }
+
+    /** A file may repeat its header, which the scanner must then give up at. */
+    private static boolean couldRepeat(Schema schema, CsvHeader header, Dialect dialect) {
+        String names = header.names().stream()
+                .map(name -> '"' + name.replace("\"", "\"\"") + '"')
+                .collect(Collectors.joining(String.valueOf(header.separator())));
+        return header.isNoRecord(schema)
+                && new CsvScanner(schema, header, Bytes.of(names.getBytes(StandardCharsets.UTF_8)), dialect).scan()
+                        != null;
     }
 
     @Override
@@ -33,15 +76,24 @@ final class CsvScanner extends RegularScanner {
 
     private void readRecord() {
         blank = true;
+        int recordAt = at;
         for (int field = 0; field < columns.length; field++) {
             require(field == 0 || byteAt(at++) == separator);
             int column = columns[field];
+            int from = at;
             if (column != ColumnFinder.NONE && tryNumber(column)) {
                 blank = false;
             } else if (byteAt(at) == '"') {
                 readQuoted(column);
             } else {
                 readBare(column);
+            }
+            if (seeksPoint
+                    && column != ColumnFinder.NONE
+                    && types[column] == ColumnType.DOUBLE
+                    && Words.indexOf(text, from, at, '.') < at) {
+                point = new Point(recordAt, field, from, at);
+                seeksPoint = false;
             }
         }
         require(at == end || isLineEnd(text[at]));
@@ -81,6 +133,8 @@ final class CsvScanner extends RegularScanner {
             to = find(to + (text[to] == '"' ? 2 : 1), '"', '"');
         }
         at = to + 1;
+        // A file may guard a number as ="0017".
+        require(!doubled || text[from] != '=');
         boolean isText = column != ColumnFinder.NONE && types[column] == ColumnType.VARCHAR;
         if (isText && doubled) {
             rows.putText(column, stringOf(from, to).replace("\"\"", "\""));

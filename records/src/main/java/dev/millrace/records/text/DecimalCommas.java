@@ -30,6 +30,11 @@ public final class DecimalCommas {
         this.dialect = dialect;
     }
 
+    /** For a reader that has taken the numbers itself, none of them with a comma. This was the first with a point. */
+    void onPoint(long line, String field, String number) {
+        point = new Sighting(line, field, number);
+    }
+
     long parseWhole(char[] text, int offset, int length) {
         if (dialect.decimalMark() != null) {
             char[] plain = asStated(new String(text, offset, length));

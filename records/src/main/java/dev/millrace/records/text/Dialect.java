@@ -97,6 +97,11 @@ public record Dialect(
         return new Dialect(nullMarks, notes, decimalMark, sources, fileTimes, isOfFile, unmet, readsOnlyTimes, marks);
     }
 
+    /** Whether it spells all but names and times as a request does, and each time means the same wherever it stands. */
+    boolean isRegular() {
+        return nullMarks.isEmpty() && notes.isEmpty() && decimalMark == null && !readsOnlyTimes && !countsTimes();
+    }
+
     boolean isNote(CharSequence lineStart) {
         return !notes.isEmpty() && notes.stream().anyMatch(lineStart.toString()::startsWith);
     }

@@ -129,6 +129,9 @@ public final class FileTimes {
             }
         }
         String written = new String(text, offset, length);
+        if (UsualTime.beginsWithOne(written)) {
+            return parseCalendar(column, written);
+        }
         String plain = TextValues.withoutExponent(written);
         return NUMBER.matcher(plain).matches() ? parseNumber(column, plain) : parseCalendar(column, written);
     }

@@ -64,7 +64,7 @@ final class NdjsonScanner extends RegularScanner {
     private final int[] lastNamedIn;
 
     NdjsonScanner(Schema schema, Bytes body) {
-        super(schema, body);
+        super(schema, body, Dialect.PLAIN);
         finder = new ColumnFinder(schema, Dialect.PLAIN);
         ignoresUnknownFields = schema.ignoresUnknownFields();
         lastNamedIn = new int[types.length];

@@ -34,6 +34,7 @@ abstract class RegularScanner {
     final int end;
     final ColumnType[] types;
     final RowsWriter rows;
+    final Dialect dialect;
 
     /** The next byte to read. */
     int at;
@@ -46,7 +47,8 @@ abstract class RegularScanner {
     private long lastTime;
 
     /** The body must be UTF-8. */
-    RegularScanner(Schema schema, Bytes body) {
+    RegularScanner(Schema schema, Bytes body, Dialect dialect) {
+        this.dialect = dialect;
         text = body.array();
         at = body.offset();
         end = at + body.length();
@@ -89,6 +91,9 @@ abstract class RegularScanner {
         long word = Words.at(text, at, end) ^ ZEROS;
         if (type == ColumnType.DOUBLE) {
             return tryShortDecimal(column, word) || tryLongNumber(column);
+        }
+        if (type == ColumnType.TIMESTAMP && dialect.fileTimes() != null) {
+            return false;
         }
         return isNumeric(type) && (tryShortWhole(column, word) || tryLongNumber(column));
     }
@@ -211,7 +216,7 @@ abstract class RegularScanner {
         if (types[column] == ColumnType.TIMESTAMP) {
             // Many devices report at each instant, so a time is often the one above it.
             if (to == from || !Arrays.equals(text, from, to, text, lastTimeFrom, lastTimeTo)) {
-                lastTime = Timestamps.parseInRecord(charsOf(from, to), 0, to - from);
+                lastTime = dialect.parseTime(column, charsOf(from, to), 0, to - from);
                 lastTimeFrom = from;
                 lastTimeTo = to;
             }

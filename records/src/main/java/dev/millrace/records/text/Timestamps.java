@@ -35,6 +35,10 @@ public final class Timestamps {
             return EpochMillis.checkedInText(TextValues.parseLong(text, offset, length));
         }
         String written = new String(text, offset, length);
+        CalendarTime usual = UsualTime.parse(written);
+        if (usual != null) {
+            return inUtcUnlessTold(usual);
+        }
         String plain = TextValues.withoutExponent(written);
         if (isWholeNumber(plain.toCharArray(), 0, plain.length())) {
             return parseInRecord(plain.toCharArray(), 0, plain.length());
@@ -66,6 +70,10 @@ public final class Timestamps {
                             ? "could have the day or the month first. Put the year first, as in 2027-01-31"
                             : "is not epoch milliseconds or an ISO 8601 time, such as 2027-01-31T08:30:00Z");
         }
+        return inUtcUnlessTold(time);
+    }
+
+    private static long inUtcUnlessTold(CalendarTime time) {
         return time.toEpochMs(Objects.requireNonNullElse(time.offset(), ZoneOffset.UTC));
     }
 }

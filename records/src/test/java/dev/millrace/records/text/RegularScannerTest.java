@@ -12,11 +12,15 @@ import dev.millrace.records.encoding.RandomRows;
 import dev.millrace.records.wire.Bytes;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -97,15 +101,110 @@ class RegularScannerTest {
         assertThat(accepted).isBetween(BODIES / 3, BODIES * 9 / 10);
     }
 
+    @Test
+    void agreesWithTheFullParserOnFilesAndTheirDecimalMarks() {
+        int accepted = 0;
+        for (int seed = 0; seed < BODIES; seed++) {
+            Random random = new Random(seed * 0x9E3779B97F4A7C15L);
+            Schema schema = new Schema(COLUMNS, random.nextBoolean());
+            StringBuilder text = body(true, seed % 4 == 0, schema, random);
+            if (random.nextInt(8) == 0) {
+                text.append("\n").append(text.toString());
+            }
+            String whole =
+                    random.nextInt(8) == 0 ? text.toString().replace(",x", ",\"=\"\"07\"\"\",x") : text.toString();
+            accepted += scansAsAFile(schema, whole, random.nextBoolean() ? null : EpochUnit.S) ? 1 : 0;
+        }
+        assertThat(accepted).isBetween(BODIES / 4, BODIES * 9 / 10);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"na,s\n1,a\nna,s\n", "y,s\nn,a\n\"y\",s\n", "na,s\n1,\"=\"\"07\"\"\"\n"})
+    void leavesAFilesRepeatedHeaderAndGuardedNumbersToTheFullParser(String text) {
+        Schema schema = new Schema(
+                List.of(
+                        new Column(Name.unquoted("na"), ColumnType.INT),
+                        new Column(Name.unquoted("y"), ColumnType.BOOLEAN),
+                        new Column(Name.unquoted("s"), ColumnType.VARCHAR)),
+                false);
+
+        assertThat(scansAsAFile(schema, text, null)).isFalse();
+        assertThat(scansAsAFile(schema, "s\ns\n", null)).isTrue();
+        assertThat(scansAsAFile(schema, "s\n\"=\"\"07\"\"\"\n", null)).isFalse();
+    }
+
+    @Test
+    void aUsualTimeIsWhatThePatternsMakeOfIt() {
+        Random random = new Random(1);
+        int accepted = 0;
+        for (int count = 0; count < BODIES; count++) {
+            StringBuilder text = new StringBuilder("2027-02-18" + oneOf(List.of("T", " "), random) + "23:14:59"
+                    + oneOf(List.of("", ".2", ".250", ".2509999999999"), random)
+                    + oneOf(List.of("", "Z", "+01:00", "-03:30", "-00:00"), random));
+            for (int changes = random.nextInt(3); changes > 0; changes--) {
+                text.setCharAt(random.nextInt(text.length()), "01234567890123469-:.T Z+".charAt(random.nextInt(24)));
+            }
+            CalendarTime usual = UsualTime.parse(text.toString());
+            if (usual != null) {
+                accepted++;
+                for (DateOrder order : DateOrder.values()) {
+                    assertThat(CalendarTime.parseAny(text.toString(), order))
+                            .as("%s", text)
+                            .isEqualTo(usual);
+                }
+            }
+        }
+        assertThat(accepted).isBetween(BODIES / 3, BODIES * 9 / 10);
+    }
+
+    /** If it does, its rows and its first decimal point are the full parser's. */
+    private static boolean scansAsAFile(Schema schema, String text, @Nullable EpochUnit unit) {
+        Dialect file = Dialect.ofFile(
+                Set.of(),
+                List.of(),
+                null,
+                List.of(),
+                new FileTimes(ZoneId.of("Europe/Paris"), null, unit, null, false, null));
+        Bytes body = Bytes.of(text.getBytes(StandardCharsets.UTF_8));
+        CsvHeader header;
+        try {
+            header = CsvHeader.find(schema, file, body);
+        } catch (MillraceException badHeader) {
+            return false;
+        }
+        DecimalCommas scannedMarks = new DecimalCommas(file);
+        EncodedRows scanned =
+                header == null ? null : CsvParser.scan(schema, header, body, file.gathering(scannedMarks));
+        if (scanned != null) {
+            DecimalCommas fullMarks = new DecimalCommas(file);
+            assertThat(CsvParser.parseFully(schema, header, body, file.gathering(fullMarks)))
+                    .as("%s", text)
+                    .isEqualTo(scanned);
+            assertThat(complaintAfterCommas(scannedMarks, file))
+                    .as("%s", text)
+                    .isEqualTo(complaintAfterCommas(fullMarks, file));
+        }
+        return scanned != null;
+    }
+
+    private static String complaintAfterCommas(DecimalCommas marks, Dialect file) {
+        DecimalCommas first = new DecimalCommas(file);
+        first.parse("1,5".toCharArray(), 0, 3, 1, "x");
+        try {
+            marks.checkUnambiguous(first);
+            return "";
+        } catch (MillraceException refusal) {
+            return refusal.getMessage();
+        }
+    }
+
     private static EncodedRows scan(boolean csv, Schema schema, Bytes body) {
         if (!csv) {
             return new NdjsonScanner(schema, body).scan();
         }
         try {
             CsvHeader header = CsvHeader.find(schema, Dialect.PLAIN, body);
-            return header == null || header.padded()
-                    ? null
-                    : new CsvScanner(schema, header, header.recordsOf(body)).scan();
+            return header == null ? null : CsvParser.scan(schema, header, body, Dialect.PLAIN);
         } catch (MillraceException badHeader) {
             return null;
         }
