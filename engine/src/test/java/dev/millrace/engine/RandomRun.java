@@ -2,6 +2,8 @@ package dev.millrace.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.engine.fold.MergedPlans;
+import dev.millrace.engine.fold.SweepRules;
 import dev.millrace.engine.measured.TwoClockShard;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.RuleChange;
@@ -49,6 +51,7 @@ final class RandomRun {
 
     private final Random random;
     private final WindowLimits limits;
+    private final SweepRules sweepRules;
     private final List<TestStream> streams = List.of(
             TestStream.of(0, RandomQueries.COLUMNS + ", ts TIMESTAMP, WATERMARK FOR ts AS ts"),
             TestStream.of(7, RandomQueries.COLUMNS + ", ts TIMESTAMP"));
@@ -58,6 +61,11 @@ final class RandomRun {
     private long endOfTime = START;
 
     RandomRun(long seed, WindowLimits limits) {
+        this(seed, limits, SweepRules.USUAL);
+    }
+
+    RandomRun(long seed, WindowLimits limits, SweepRules sweepRules) {
+        this.sweepRules = sweepRules;
         random = new Random(seed);
         this.limits = limits;
     }
@@ -203,7 +211,7 @@ final class RandomRun {
     }
 
     private final class Folder {
-        final MegaGraph graph = Engine.newGraph(PARTITIONS);
+        final MegaGraph graph = new MergedPlans(PARTITIONS, sweepRules);
         private final Listener listener = new Listener();
 
         void catchUp(long time) {

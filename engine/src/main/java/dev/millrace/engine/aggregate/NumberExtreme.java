@@ -42,14 +42,16 @@ final class NumberExtreme implements AggregateState {
     @Override
     public boolean tryToAddAll(ColumnVector values, int[] rows, int count, Cells into, int at) {
         long best = rank(into.words, at);
-        int allNull = 1;
+        long isPresent = into.words[at];
+        // A new extreme is rare, so this branch costs less than avoiding it would.
         for (int i = 0; i < count; i++) {
-            int isNull = values.oneIfNull(rows[i]);
             long rank = OrderedLongs.of(values, rows[i]) ^ inversion;
-            best ^= (best ^ rank) & (OrderedLongs.maskIfLess(best, rank) & (isNull - 1));
-            allNull &= isNull;
+            if (rank >= best && !values.isNull(rows[i])) {
+                best = rank;
+                isPresent = 1;
+            }
         }
-        into.words[at] |= 1 - allNull;
+        into.words[at] = isPresent;
         into.words[at + RANK] = best ^ Long.MIN_VALUE;
         return true;
     }

@@ -46,6 +46,43 @@ public final class OrderedLongs {
         return 1 + (maskIfLess(value, low) | maskIfLess(high, value));
     }
 
+    /** Writes the rows whose values are in the closed range to {@code kept}, which may be {@code rows}, and returns their number. */
+    public static int selectWithin(
+            ColumnVector values, long low, long high, boolean keepsNull, int[] rows, int count, int[] kept) {
+        if (values.type == ColumnType.DOUBLE && !(keepsNull && values.mayHaveNulls)) {
+            return selectWithin(values, toBound(low), toBound(high), rows, count, kept);
+        }
+        int ifNull = keepsNull ? 1 : 0;
+        int keptCount = 0;
+        for (int i = 0; i < count; i++) {
+            int row = rows[i];
+            int isNull = values.oneIfNull(row);
+            kept[keptCount] = row;
+            keptCount += (oneIfWithin(of(values, row), low, high) & ~isNull) | (isNull & ifNull);
+        }
+        return keptCount;
+    }
+
+    /** The usual case. The difference of finite doubles has the true one's sign, and a sign needs no branch. */
+    private static int selectWithin(ColumnVector values, double low, double high, int[] rows, int count, int[] kept) {
+        double[] doubles = values.doubles;
+        int keptCount = 0;
+        for (int i = 0; i < count; i++) {
+            int row = rows[i];
+            long signs =
+                    Double.doubleToRawLongBits(doubles[row] - low) | Double.doubleToRawLongBits(high - doubles[row]);
+            kept[keptCount] = row;
+            keptCount += (int) (~signs >>> 63) & ~values.oneIfNull(row);
+        }
+        return keptCount;
+    }
+
+    /** What lies past the infinities is no number. */
+    private static double toBound(long ordered) {
+        long infinity = of(Double.POSITIVE_INFINITY);
+        return Double.longBitsToDouble(flipNegative(Math.max(~infinity, Math.min(infinity, ordered))));
+    }
+
     private static long flipNegative(long bits) {
         return bits ^ ((bits >> 63) >>> 1);
     }

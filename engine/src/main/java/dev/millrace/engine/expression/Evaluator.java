@@ -99,6 +99,12 @@ public final class Evaluator {
         return passedCount;
     }
 
+    /** Applies an arithmetic operator to operands that are not NULL in the selection. One that has a single operand ignores {@code right}. */
+    public void calculate(
+            Operator operator, ColumnVector left, ColumnVector right, int[] rows, int count, ColumnVector result) {
+        arithmetic.apply(operator, left, right, rows, count, result);
+    }
+
     /** Frees every vector that {@link #evaluate} has returned. */
     public void release() {
         releaseTo(0);

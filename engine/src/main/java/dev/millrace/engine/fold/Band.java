@@ -23,7 +23,13 @@ record Band(Gauge gauge, long low, long high) {
         }
     }
 
-    private record Range(Expr probe, long low, long high) {}
+    /** A condition that is TRUE exactly where the probe's ordered value is in the closed range. */
+    record Range(Expr probe, long low, long high) {
+        /** The other has the same probe. */
+        Range and(Range other) {
+            return new Range(probe, Math.max(low, other.low), Math.min(high, other.high));
+        }
+    }
 
     static @Nullable Band of(FoldShape.State state) {
         if (!(state.argument() instanceof Expr.Call call)
@@ -40,7 +46,7 @@ record Band(Gauge gauge, long low, long high) {
                 : new Band(new Gauge(state.kind(), range.probe, inside, outside), range.low, range.high);
     }
 
-    private static @Nullable Range rangeOf(Expr condition) {
+    static @Nullable Range rangeOf(Expr condition) {
         if (!(condition instanceof Expr.Call call) || call.operands().size() != 2) {
             return null;
         }
@@ -53,16 +59,20 @@ record Band(Gauge gauge, long low, long high) {
         // How often any other probe faulted would depend on the bounds.
         return one == null || other == null || !(one.probe instanceof Expr.Input) || !one.probe.equals(other.probe)
                 ? null
-                : new Range(one.probe, Math.max(one.low, other.low), Math.min(one.high, other.high));
+                : one.and(other);
+    }
+
+    /** Null unless it is a number that is held as this type is. */
+    static @Nullable Long orderedValueOf(Expr constant, ColumnType type) {
+        if (constant instanceof Expr.DoubleLiteral real && type == ColumnType.DOUBLE) {
+            return OrderedLongs.of(real.value() + 0.0);
+        }
+        return constant instanceof Expr.LongLiteral integer && type.heldAsLong() ? integer.value() : null;
     }
 
     private static @Nullable Range rangeOf(Operator comparison, Expr probe, Expr constant) {
-        long bound;
-        if (constant instanceof Expr.DoubleLiteral real && probe.type() == ColumnType.DOUBLE) {
-            bound = OrderedLongs.of(real.value() + 0.0);
-        } else if (constant instanceof Expr.LongLiteral integer && probe.type().heldAsLong()) {
-            bound = integer.value();
-        } else {
+        Long bound = orderedValueOf(constant, probe.type());
+        if (bound == null) {
             return null;
         }
         return switch (comparison) {

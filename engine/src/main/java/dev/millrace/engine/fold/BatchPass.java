@@ -16,22 +16,25 @@ final class BatchPass implements MegaGraph.Pass {
     private final Iterator<StreamGraph> streams;
     private final FoldWorkspace work;
     private final LongConsumer onSpent;
+    private final BooleanSupplier afterBlock;
     private BooleanSupplier nextBlock = () -> false;
 
-    /** {@code onSpent} is told how many rows had been read. */
+    /** {@code onSpent} is told how many rows had been read. {@code afterBlock} says whether the folds can take more. */
     BatchPass(
             LoggedRows batch,
             Tables tables,
             List<? extends Destination> into,
             List<StreamGraph> streams,
             FoldWorkspace work,
-            LongConsumer onSpent) {
+            LongConsumer onSpent,
+            BooleanSupplier afterBlock) {
         this.batch = batch;
         this.tables = tables;
         this.into = into;
         this.streams = streams.iterator();
         this.work = work;
         this.onSpent = onSpent;
+        this.afterBlock = afterBlock;
     }
 
     @Override
@@ -40,6 +43,8 @@ final class BatchPass implements MegaGraph.Pass {
             if (nextBlock.getAsBoolean()) {
                 if (work.overwork.mustGiveUp()) {
                     onSpent.accept(work.rowsRead);
+                    return end();
+                } else if (!afterBlock.getAsBoolean()) {
                     return end();
                 }
             } else if (streams.hasNext()) {

@@ -28,6 +28,7 @@ final class FoldWorkspace {
     final Blame workBlame = overwork.blame;
 
     final SpareTables spares = new SpareTables();
+    final Sweeps sweeps;
     FoldLimits limits = FoldLimits.NONE;
 
     /** Of the batch in hand. */
@@ -72,6 +73,10 @@ final class FoldWorkspace {
     final long[] longs = new long[Pairs.CAPACITY];
     /** For an entry whose rows no query sees. */
     ByteWriter unseen = new ByteWriter();
+
+    FoldWorkspace(SweepRules rules) {
+        sweeps = new Sweeps(rules, this);
+    }
 
     StateQueue queueOf(Lane lane) {
         return queues.computeIfAbsent(lane, absent -> new StateQueue(this));

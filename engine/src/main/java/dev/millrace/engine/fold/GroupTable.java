@@ -18,13 +18,15 @@ final class GroupTable extends FoldTable {
     /** What a group takes in the table of each key. */
     private static final int KEY_BYTES = 24;
 
+    final int keyCount;
+
     private final Grouping grouping;
     private final BandCells bands;
 
     /** Null while the table is spare. */
     private @Nullable CellArena arena;
 
-    /** By entry, in a mixed template. The slot may go to another fold before the entry is written. */
+    /** By entry, in a mixed template. The slot may go to another fold before the entry is written, though a swept one never does. */
     private CellLayout[] layouts = {};
 
     /** The states that one entry passes on to a looser one. In a family, each fold's bands are its own. */
@@ -46,6 +48,7 @@ final class GroupTable extends FoldTable {
 
     GroupTable(Template template, KeyRange keys) {
         super(template, keys);
+        keyCount = template.shape.columns().size();
         grouping = Grouping.of(template.shape.columns(), this);
         bands = new BandCells(template.forms, template.layout.wordCount());
         inheritedStates = template.isExact
@@ -60,7 +63,7 @@ final class GroupTable extends FoldTable {
 
     @Override
     void open(int entry, int slot) {
-        if (template.isMixed) {
+        if (template.isMixed && !template.isSwept) {
             layouts = ObjectArrays.grow(layouts, entry + 1);
             layouts[entry] = template.layoutOfSlot[slot];
         }
@@ -74,15 +77,7 @@ final class GroupTable extends FoldTable {
 
     @Override
     void accumulate(RowBlock block, int[] rows, int[] slots, int count, FoldWorkspace work) {
-        ColumnVector[] keyColumns = evaluateColumns(block, rows, slots, count, work);
-        grouping.assign(keyColumns, rows, slots, count, work.cells, work);
-        groupsOfRows = groupCount;
-        for (ColumnVector column : keyColumns) {
-            if (column.type == ColumnType.VARCHAR) {
-                noteTexts(column, rows, 0, count, work);
-            }
-        }
-        if (!makeRoom(0, work)) {
+        if (!findCells(evaluateColumns(block, rows, slots, count, work), rows, slots, count, work)) {
             return;
         }
         work.evaluator.release();
@@ -134,6 +129,18 @@ final class GroupTable extends FoldTable {
         longestText = 0;
     }
 
+    /** Sets the workspace's cells to those of the rows' groups. Returns false if there is no room for them. */
+    boolean findCells(ColumnVector[] keyColumns, int[] rows, int[] slots, int count, FoldWorkspace work) {
+        grouping.assign(keyColumns, rows, slots, count, work.cells, work);
+        groupsOfRows = groupCount;
+        for (ColumnVector column : keyColumns) {
+            if (column.type == ColumnType.VARCHAR) {
+                noteTexts(column, rows, 0, count, work);
+            }
+        }
+        return makeRoom(0, work);
+    }
+
     CellArena cells() {
         return Objects.requireNonNull(arena);
     }
@@ -144,13 +151,24 @@ final class GroupTable extends FoldTable {
 
     /** Of each of the entry's groups. */
     int cellWords(int entry) {
-        return layoutOf(entry).wordCount() + bands.wordsInCell();
+        return template.isSwept
+                ? template.wordsOfSlot[slotOf(entry)]
+                : layoutOf(entry).wordCount() + bands.wordsInCell();
     }
 
     int newCell(int entry) {
+        countGroup();
+        return hold(cellWords(entry));
+    }
+
+    void countGroup() {
         groupCount++;
-        heldWords += cellWords(entry);
-        return cells().reserve(cellWords(entry));
+    }
+
+    /** Reserves words for groups that have had a row, and returns where they start. */
+    int hold(int words) {
+        heldWords += words;
+        return cells().reserve(words);
     }
 
     /** The first of so many cells in a row, for groups that are expected. It is {@link Grouping#NO_CELL} if there is no room. */
@@ -294,7 +312,7 @@ final class GroupTable extends FoldTable {
     }
 
     private long keyBytes() {
-        return (long) template.shape.columns().size() * KEY_BYTES;
+        return (long) keyCount * KEY_BYTES;
     }
 
     private long heldBytes() {
@@ -333,6 +351,9 @@ final class GroupTable extends FoldTable {
     }
 
     private CellLayout layoutOf(int entry) {
+        if (template.isSwept) {
+            return template.layoutOfSlot[slotOf(entry)];
+        }
         return template.isMixed ? layouts[entry] : template.layout;
     }
 }

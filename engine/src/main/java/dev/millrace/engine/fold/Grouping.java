@@ -18,6 +18,8 @@ interface Grouping {
     static Grouping of(List<Expr> keys, GroupTable table) {
         if (keys.isEmpty()) {
             return new NoKeys(table);
+        } else if (keys.size() == 1 && table.template.isSwept) {
+            return new ListedKey(table);
         }
         return keys.size() == 1 && keys.get(0).type() != ColumnType.DOUBLE
                 ? new RangedKey(table)

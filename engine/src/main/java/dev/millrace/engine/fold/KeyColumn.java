@@ -61,7 +61,9 @@ final class KeyColumn {
         if (values.type != ColumnType.VARCHAR) {
             return OrderedLongs.of(values, rows, count, scratch);
         }
-        texts = texts == null ? new TextNumbers() : texts;
+        if (texts == null) {
+            texts = new TextNumbers();
+        }
         texts.number(values, rows, count, scratch);
         return scratch;
     }

@@ -31,7 +31,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -39,6 +41,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@link MegaGraph}. */
 public final class MergedPlans implements MegaGraph {
+    private static final long LONGEST_WAIT_MS = 2000;
     private static final int SAMPLE_GAP = 64;
     private static final long LEAST_BLAMED_FOR_A_ROW = 3;
 
@@ -50,7 +53,7 @@ public final class MergedPlans implements MegaGraph {
     private final int partitions;
     private final RuleChange rules = new RuleChange();
     private final RowBlocks blocks = new RowBlocks(rules);
-    final FoldWorkspace work = new FoldWorkspace();
+    final FoldWorkspace work;
 
     /** By stream and version of its schema. */
     private final Long2ObjectOpenHashMap<StreamGraph> streams = new Long2ObjectOpenHashMap<>();
@@ -79,7 +82,8 @@ public final class MergedPlans implements MegaGraph {
     private @Nullable Slicer slicer;
     private boolean slicerIsStale;
 
-    public MergedPlans(int partitions) {
+    public MergedPlans(int partitions, SweepRules sweepRules) {
+        work = new FoldWorkspace(sweepRules);
         this.partitions = partitions;
     }
 
@@ -95,8 +99,7 @@ public final class MergedPlans implements MegaGraph {
         FoldIdentity identity = new FoldIdentity(query, plan, shape);
         SharedFold fold = folds.get(identity);
         if (fold == null) {
-            fold = streams.computeIfAbsent(
-                            keyOf(query), key -> new StreamGraph(query.schemaVersion(), blocks, work.effort))
+            fold = streams.computeIfAbsent(keyOf(query), key -> new StreamGraph(query.schemaVersion(), blocks, work))
                     .add(identity, plan, shape);
             folds.put(identity, fold);
             work.overwork.onNewFold();
@@ -127,7 +130,11 @@ public final class MergedPlans implements MegaGraph {
     }
 
     @Override
-    public void forgetEndedBy(long time) {
+    public void forgetEndedBy(long noneBefore) {
+        // Their partials may have been dropped, and so never be finished.
+        sweep(sweep -> sweep.latest < noneBefore - LONGEST_WAIT_MS);
+        work.sweeps.releaseUnusedSince(noneBefore - LONGEST_WAIT_MS);
+        long time = work.sweeps.earliestOr(noneBefore);
         while (!ending.isEmpty() && ending.first().endsAt <= time) {
             SharedFold.Member member = Objects.requireNonNull(ending.pollFirst());
             queries.remove(member.query.id());
@@ -167,18 +174,19 @@ public final class MergedPlans implements MegaGraph {
     @Override
     public Pass begin(LoggedRows batch, Tables tables, List<Fold> into) {
         List<OpenFold> open = new ArrayList<>(into.size());
-        long bytes = 0;
-        for (Fold fold : into) {
-            ((OpenFold) fold).moveTo(batch.acceptedAt(), changes);
-            open.add((OpenFold) fold);
-            bytes += fold.bytes();
+        into.forEach(fold -> open.add((OpenFold) fold));
+        sweep(sweep -> sweep.streamId == batch.streamId() && !sweep.goesTo(open));
+        if (shareAnyOverflow(open)) {
+            return units -> true;
         }
+        open.forEach(fold -> fold.moveTo(batch.acceptedAt(), changes));
         return begin(
                 batch,
                 tables,
                 open,
-                bytes,
-                rowsRead -> giveUp(open, batch.acceptedAt(), rowsRead, () -> survey(batch, tables, open)));
+                bytesIn(open),
+                rowsRead -> giveUp(open, batch.acceptedAt(), rowsRead, () -> survey(batch, tables, open)),
+                () -> sweepIfFull(open));
     }
 
     @Override
@@ -207,7 +215,7 @@ public final class MergedPlans implements MegaGraph {
                 @Override
                 public void addFaults(Template template, int slot, long faults) {}
             };
-            begin(batch, tables, List.of(survey), 0, rowsRead -> {}).advance(Long.MAX_VALUE);
+            begin(batch, tables, List.of(survey), 0, rowsRead -> {}, () -> true).advance(Long.MAX_VALUE);
         }
         return sample.bounds(parts);
     }
@@ -220,6 +228,7 @@ public final class MergedPlans implements MegaGraph {
     @Override
     public long retainedBytes() {
         return work.spares.bytes()
+                + work.sweeps.retainedBytes()
                 + work.bufferBytes()
                 + work.evaluator.memos.retainedBytes()
                 + blocks.bytes()
@@ -228,6 +237,8 @@ public final class MergedPlans implements MegaGraph {
 
     @Override
     public void releaseScratch() {
+        sweep(any -> true);
+        work.sweeps.releaseUnusedSince(Long.MAX_VALUE);
         work.spares.dropUnusedSince(Long.MAX_VALUE);
         work.shrink();
         work.forgetText();
@@ -239,6 +250,54 @@ public final class MergedPlans implements MegaGraph {
     /** By partition, the sizes of the lane's last partials, for the caller to update. */
     int[] lastSizesIn(Lane lane) {
         return partialSizes.computeIfAbsent(lane, absent -> new int[partitions]);
+    }
+
+    /** Adds the rows that wait in these sweeps to their partials, or gives those up. Not during a block. */
+    void sweep(Predicate<Sweep> isDue) {
+        for (Sweep sweep : work.sweeps.waiting(isDue)) {
+            List<OpenFold> open = sweep.into.values().stream()
+                    .filter(fold -> fold.overflow() == null)
+                    .toList();
+            work.effort.allow(WorkAllowance.MOST_FOR_A_BROAD_BATCH, 2 * work.limits.bytes(), () -> false);
+            work.effort.hold(bytesIn(open));
+            if (!open.isEmpty()) {
+                sweep.run(changes);
+            }
+            if (work.effort.roomBytes() < 0) {
+                giveUp(open, sweep.latest, sweep.rows.count, List::of);
+            } else if (work.effort.isSpent()) {
+                // Its costly folds are on their way to the index, which will find who is to blame.
+                Overflow overflow = new Overflow(Overflow.Cause.WORK, sweep.rows.count, List.of(), List.of());
+                open.forEach(fold -> fold.giveUp(overflow));
+            }
+            sweep.clear();
+        }
+    }
+
+    /** Returns whether the batch in hand can go on. */
+    private boolean sweepIfFull(List<OpenFold> open) {
+        if (work.sweeps.waiting(Sweep::isFull).isEmpty()) {
+            return true;
+        }
+        work.overwork.excuse(() -> sweep(Sweep::isFull));
+        work.effort.hold(bytesIn(open) - work.effort.heldBytes());
+        return !shareAnyOverflow(open);
+    }
+
+    /** A sweep may have given one up. A batch's folds all take it, or none does. */
+    private static boolean shareAnyOverflow(List<OpenFold> open) {
+        for (OpenFold fold : open) {
+            Overflow overflow = fold.overflow();
+            if (overflow != null) {
+                open.forEach(each -> each.giveUp(overflow));
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static long bytesIn(List<OpenFold> open) {
+        return open.stream().mapToLong(OpenFold::bytes).sum();
     }
 
     /** Ends folds whose effort is spent, and finds who is to blame. {@code costly} names more, and spoils the scratch space. */
@@ -286,7 +345,7 @@ public final class MergedPlans implements MegaGraph {
                 UNSAMPLED_ROWS,
                 batch.watermark());
         List<OpenFold> scratch = open.stream()
-                .map(fold -> (OpenFold) open(fold.lane(), fold.lane().epochEnd(batch.acceptedAt())))
+                .map(fold -> ((OpenFold) open(fold.lane(), fold.lane().epochEnd(batch.acceptedAt()))).asScratch())
                 .toList();
         work.effort.begin(0, work.limits.bytes(), work.limits.cancelled());
         work.forgetText();
@@ -343,12 +402,17 @@ public final class MergedPlans implements MegaGraph {
     }
 
     private Pass begin(
-            LoggedRows batch, Tables tables, List<? extends Destination> into, long bytes, LongConsumer onSpent) {
+            LoggedRows batch,
+            Tables tables,
+            List<? extends Destination> into,
+            long bytes,
+            LongConsumer onSpent,
+            BooleanSupplier afterBlock) {
         indexAt(batch.acceptedAt());
         lastBatchBytes = batch.rows().length();
         work.effort.begin(bytes, work.limits.bytes(), work.limits.cancelled());
         work.overwork.onBatch(work.limits, batch.acceptedAt());
-        return new BatchPass(batch, tables, into, versionsFor(batch), work, onSpent);
+        return new BatchPass(batch, tables, into, versionsFor(batch), work, onSpent, afterBlock);
     }
 
     private List<StreamGraph> versionsFor(LoggedRows batch) {

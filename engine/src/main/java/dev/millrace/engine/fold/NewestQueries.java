@@ -25,6 +25,11 @@ final class NewestQueries {
         }
     }
 
+    void copy(NewestQueries from, int fromSlot, int slot) {
+        fields = LongArrays.grow(fields, (slot + 1) * FIELDS);
+        System.arraycopy(from.fields, fromSlot * FIELDS, fields, slot * FIELDS, FIELDS);
+    }
+
     boolean isLiveAt(int slot, long time) {
         return fields[slot * FIELDS + STARTS_AT] <= time;
     }

@@ -19,7 +19,10 @@ final class NoKeys implements Grouping {
 
     @Override
     public void open(int entry, int slot) {
-        cellOfEntry = IntArrays.grow(cellOfEntry, entry + 1);
+        // Storing a reference costs the collector's barrier, even if it is the same.
+        if (entry >= cellOfEntry.length) {
+            cellOfEntry = IntArrays.grow(cellOfEntry, entry + 1);
+        }
         cellOfEntry[entry] = NO_CELL;
     }
 
@@ -32,7 +35,9 @@ final class NoKeys implements Grouping {
 
     @Override
     public void assign(ColumnVector[] keys, int[] rows, int[] slots, int count, int[] cells, FoldWorkspace work) {
-        cellOfSlot = IntArrays.grow(cellOfSlot, table.template.folds.limit());
+        if (table.template.folds.limit() > cellOfSlot.length) {
+            cellOfSlot = IntArrays.grow(cellOfSlot, table.template.folds.limit());
+        }
         if (!findKnown(cellOfSlot, slots, count, cells)) {
             int[] positions = work.positions;
             for (int i = 0, missing = table.listUnopened(slots, cells, count, work); i < missing; i++) {

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A partial that is being built: a table for each template that has had a match, in each slice of the keys. */
 final class OpenFold implements MegaGraph.Fold, Destination {
+    /** About what it will add. The row itself counts among the graph's bytes. */
+    private static final long BYTES_OF_A_WAITING_ROW = 8;
+
     private final Lane lane;
     private final long epochEnd;
     private final MergedPlans graph;
@@ -39,6 +42,8 @@ final class OpenFold implements MegaGraph.Fold, Destination {
     private long unchangedSince;
 
     private long bytes;
+    private long waitingRows;
+    private boolean isScratch;
     private boolean hasTables;
     private boolean spent;
     private @Nullable Overflow overflow;
@@ -64,7 +69,35 @@ final class OpenFold implements MegaGraph.Fold, Destination {
 
     @Override
     public long bytes() {
-        return bytes;
+        return overflow != null ? 0 : bytes + waitingRows * BYTES_OF_A_WAITING_ROW;
+    }
+
+    long acceptedAt() {
+        return acceptedAt;
+    }
+
+    /** It will never be finished. */
+    OpenFold asScratch() {
+        isScratch = true;
+        return this;
+    }
+
+    /** Whether a {@link Sweep} may give it rows after their block. */
+    boolean letsRowsWait() {
+        return slicer == null && !isScratch;
+    }
+
+    void onRowsWaiting(int change) {
+        waitingRows += change;
+    }
+
+    /** For a sweep, which tells it what the table comes to {@link #hold}. */
+    GroupTable groupsOf(Template template) {
+        return (GroupTable) tableOf(template, 0);
+    }
+
+    void hold(long moreBytes) {
+        bytes += moreBytes;
     }
 
     @Override
@@ -130,6 +163,10 @@ final class OpenFold implements MegaGraph.Fold, Destination {
 
     @Override
     public List<Bytes> finish() {
+        graph.sweep(sweep -> sweep.into.containsValue(this));
+        if (overflow != null) {
+            return List.of();
+        }
         Invariants.check(!spent, "a fold is finished once");
         spent = true;
         work.effort.begin(bytes, 2 * work.limits.bytes(), work.limits.cancelled());
@@ -225,12 +262,14 @@ final class OpenFold implements MegaGraph.Fold, Destination {
     }
 
     private void closeEntry(SharedFold fold) {
-        for (Map<Template, FoldTable> tables : tablesBySlice) {
-            FoldTable table = tables.get(fold.template);
-            if (table != null) {
-                table.moveTo(acceptedAt);
-                table.closeEntry(fold.slot);
+        fold.forEachSlot((template, slot) -> {
+            for (Map<Template, FoldTable> tables : tablesBySlice) {
+                FoldTable table = tables.get(template);
+                if (table != null) {
+                    table.moveTo(acceptedAt);
+                    table.closeEntry(slot);
+                }
             }
-        }
+        });
     }
 }

@@ -73,6 +73,33 @@ final class Overwork {
             strain.forget();
         }
         isSampled = strain.wantsSample();
+        abandonIfOverdue();
+    }
+
+    /**
+     * Runs work that is not that of the batch in hand, such as the sweep of earlier ones' rows. It has limits of its own, and counts against
+     * no fold.
+     */
+    void excuse(Runnable otherWork) {
+        long work = effort.work();
+        long nanos = limits.cpuNanos().getAsLong();
+        long bytes = effort.heldBytes();
+        effort.allow(WorkAllowance.MOST_FOR_A_BROAD_BATCH, limits.bytes(), () -> false);
+        otherWork.run();
+        work = effort.work() - work;
+        nanos = limits.cpuNanos().getAsLong() - nanos;
+        beganWork += work;
+        blockBeganWork += work;
+        beganNanos += nanos;
+        beganCpuNanos += nanos;
+        allowance.excuse(work);
+        effort.takeUncharged();
+        effort.begin(bytes, limits.bytes(), limits.cancelled());
+        allowance.enforce(limits.boundsWork(), wantsTrace || isSampled);
+        abandonIfOverdue();
+    }
+
+    private void abandonIfOverdue() {
         if (limits.boundsWork()) {
             // Inside a block there is no telling whose work it is, so that has to be far over.
             effort.abandonWhen(() -> hasTaken(2 * longestNanos()));

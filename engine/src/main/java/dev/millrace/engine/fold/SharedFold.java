@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A filter and a shape, with the queries that read them, newest first. */
@@ -41,6 +42,10 @@ final class SharedFold {
     @Nullable
     Family family;
 
+    /** Null if it could not be swept. */
+    @Nullable
+    SweepPlan sweepPlan;
+
     /** See {@link ScopeGraph#ladderKeyOf}. */
     long ladderKey;
 
@@ -57,6 +62,18 @@ final class SharedFold {
         this.identity = identity;
         this.template = template;
         this.slot = slot;
+    }
+
+    boolean isSwept() {
+        return sweepPlan != null && sweepPlan.lead != null;
+    }
+
+    /** It has a second one while it is swept. */
+    void forEachSlot(ObjIntConsumer<Template> action) {
+        action.accept(template, slot);
+        if (sweepPlan != null && sweepPlan.lead != null) {
+            action.accept(sweepPlan.lead.templateOf(sweepPlan.at), sweepPlan.lead.slotOf(sweepPlan.at));
+        }
     }
 
     Member join(RegisteredQuery query) {
@@ -120,7 +137,8 @@ final class SharedFold {
     }
 
     private void publishNewest() {
-        template.newestQueries.set(slot, newest == null || newest.endsAt != Long.MAX_VALUE ? null : newest.query);
+        RegisteredQuery query = newest == null || newest.endsAt != Long.MAX_VALUE ? null : newest.query;
+        forEachSlot((own, ownSlot) -> own.newestQueries.set(ownSlot, query));
     }
 
     /** The query that names the fold in a {@link PartialEntry} of rows accepted then, or null if none sees them. */

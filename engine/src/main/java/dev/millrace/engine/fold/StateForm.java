@@ -18,6 +18,8 @@ import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Operator;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A kind of state and its argument, but for the argument's constants. All the matches that have one form go through one vector pass. */
@@ -104,21 +106,12 @@ final class StateForm {
             noteTexts(values, work.everyRow, count, listener);
             addKnown(state, arguments, work.everyRow, cells, count, into, 0, work.known);
         } else if (ordered != null) {
-            // What the rows are ordered by stands in for their stamps.
-            ColumnVector by = work.evaluator.evaluate(ordered.by(), block.batch, rows, count, listener);
-            ColumnVector values = work.evaluator.evaluate(ordered.value(), block.batch, rows, count, listener);
-            long inversion = ordered.isFalling() ? -1 : 0;
-            ColumnVector offsets = ordered.offset() == null
-                    ? null
-                    : work.evaluator.evaluate(ordered.offset(), block.batch, rows, count, listener);
-            Arguments arguments = new Arguments(
-                    values,
-                    row -> OrderedLongs.of(by, row) ^ inversion,
-                    offsets == null ? block.offsets : row -> offsets.longs[row]);
-            noteTexts(values, rows, count, listener);
-            Pairs known = work.known;
-            known.selectKnown(by, rows, cells, count);
-            addKnown(state, arguments, known.rows, known.ids, known.count, into, 0, known);
+            Function<Expr, ColumnVector> evaluate = expr -> {
+                ColumnVector values = work.evaluator.evaluate(expr, block.batch, rows, count, listener);
+                noteTexts(values, rows, count, listener);
+                return values;
+            };
+            addOrdered(state, ordered, evaluate, block.offsets, rows, cells, count, into, 0, work.known);
         } else {
             ColumnVector values = work.evaluator.evaluate(example.argument(), block.batch, rows, count, listener);
             noteTexts(values, rows, count, listener);
@@ -156,6 +149,30 @@ final class StateForm {
         if (values.type == ColumnType.VARCHAR && example.kind() != StateKind.COUNT) {
             listener.onTexts(values, rows, count);
         }
+    }
+
+    /** What the rows are ordered by stands in for their stamps. */
+    static void addOrdered(
+            AggregateState state,
+            Aggregate.Ordered ordered,
+            Function<Expr, ColumnVector> evaluate,
+            IntToLongFunction recordOffsets,
+            int[] rows,
+            int[] cells,
+            int count,
+            Cells into,
+            int offset,
+            Pairs known) {
+        ColumnVector by = evaluate.apply(ordered.by());
+        ColumnVector values = evaluate.apply(ordered.value());
+        long inversion = ordered.isFalling() ? -1 : 0;
+        ColumnVector offsets = ordered.offset() == null ? null : evaluate.apply(ordered.offset());
+        Arguments arguments = new Arguments(
+                values,
+                row -> OrderedLongs.of(by, row) ^ inversion,
+                offsets == null ? recordOffsets : row -> offsets.longs[row]);
+        known.selectKnown(by, rows, cells, count);
+        addKnown(state, arguments, known.rows, known.ids, known.count, into, offset, known);
     }
 
     /** Adds the values that are not NULL. */

@@ -26,6 +26,9 @@ final class Template {
     /** The key of a mixed template. */
     record AnyStates(List<Expr> columns) {}
 
+    /** The key of one of the {@link SweepTemplates}. */
+    record Swept(Lane lane, List<ColumnType> keyTypes) {}
+
     static final int STATE_WORK = 8;
     private static final int MATCH_WORK = 8;
     private static final int COLUMN_WORK = 3;
@@ -45,9 +48,14 @@ final class Template {
     /** Whether each fold has states of its own, which are among the {@link #programs}. */
     final boolean isMixed;
 
+    final boolean isSwept;
+
     final Programs programs;
     int[] programOfSlot = IntArrays.EMPTY_ARRAY;
     CellLayout[] layoutOfSlot = {};
+
+    /** If it is swept, the size of each layout, which would cost a cache miss. */
+    int[] wordsOfSlot = IntArrays.EMPTY_ARRAY;
 
     /** The most keys and arguments of text that any of its folds has had. */
     int mostTextColumns;
@@ -75,7 +83,8 @@ final class Template {
     private final Int2ObjectOpenHashMap<BandPlan> plans = new Int2ObjectOpenHashMap<>(0);
 
     Template(int id, Lane lane, Object key, @Nullable Cutoff cutoff, FoldShape first, Programs programs) {
-        isMixed = key instanceof AnyStates;
+        isSwept = key instanceof Swept;
+        isMixed = isSwept || key instanceof AnyStates;
         shape = isMixed ? new FoldShape(first.columns(), List.of()) : first;
         layout = shape.newLayout();
         this.programs = programs;
@@ -105,6 +114,18 @@ final class Template {
         } else {
             forms.add(slot, own);
         }
+    }
+
+    /** For one of the {@link SweepTemplates}. Returns the slot. */
+    int addSwept(SweepPlan plan) {
+        int slot = folds.add(plan.fold);
+        layoutOfSlot = ObjectArrays.grow(layoutOfSlot, slot + 1);
+        layoutOfSlot[slot] = plan.layout;
+        wordsOfSlot = IntArrays.grow(wordsOfSlot, slot + 1);
+        wordsOfSlot[slot] = plan.layout.wordCount();
+        mostTextColumns = Math.max(mostTextColumns, plan.fold.template.mostTextColumns);
+        newestQueries.copy(plan.fold.template.newestQueries, plan.fold.slot, slot);
+        return slot;
     }
 
     void removeStates(int slot) {

@@ -64,6 +64,11 @@ final class WorkAllowance {
         }
     }
 
+    /** So much of the work that was just done is not to count. */
+    void excuse(long units) {
+        allowedWork += units;
+    }
+
     boolean isInDebt() {
         return effort.work() > allowedWork;
     }

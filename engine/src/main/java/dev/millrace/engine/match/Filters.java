@@ -14,15 +14,15 @@ import java.util.List;
  * Puts a filter in the form that is matched. It passes the same rows, and says which faults count: those that are met from left to
  * right, once the conditions of an AND that cannot fault have been moved to its front.
  */
-final class Filters {
+public final class Filters {
     private final Constants constants = new Constants();
 
     /** Constants are worked out, NOT is moved inside AND, OR and comparisons, and a comparison has its literal second. */
-    Expr normalise(Expr filter) {
+    public Expr normalise(Expr filter) {
         return condition(foldConstants(filter), false);
     }
 
-    static List<Expr> operandsOf(Operator connective, Expr expr) {
+    public static List<Expr> operandsOf(Operator connective, Expr expr) {
         return expr instanceof Expr.Call call && call.operator() == connective ? call.operands() : List.of(expr);
     }
 
@@ -30,7 +30,7 @@ final class Filters {
         return operands.size() == 1 ? operands.get(0) : call(connective, operands);
     }
 
-    static boolean mayFault(Expr expr) {
+    public static boolean mayFault(Expr expr) {
         if (!(expr instanceof Expr.Call call)) {
             return false;
         }

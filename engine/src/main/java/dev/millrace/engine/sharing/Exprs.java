@@ -2,6 +2,7 @@ package dev.millrace.engine.sharing;
 
 import dev.millrace.sql.plan.Expr;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Collection;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 
@@ -15,6 +16,16 @@ public final class Exprs {
         } else if (expr instanceof Expr.Call call) {
             for (Expr operand : call.operands()) {
                 forEachInput(operand, action);
+            }
+        }
+    }
+
+    public static void collectInputs(Expr expr, Collection<Expr.Input> into) {
+        if (expr instanceof Expr.Input input) {
+            into.add(input);
+        } else if (expr instanceof Expr.Call call) {
+            for (Expr operand : call.operands()) {
+                collectInputs(operand, into);
             }
         }
     }

@@ -1,0 +1,46 @@
+package dev.millrace.engine.fold;
+
+import dev.millrace.records.ColumnVector;
+import dev.millrace.records.encoding.TextPool;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+
+/** Gives the first few short texts of a column <em>codes</em> that last, so that one long can say which of them pass a condition. */
+final class CommonTexts {
+    /** The code of all the rest. */
+    static final int OTHER = Long.SIZE - 1;
+
+    private static final int NULL = 0;
+    private static final int LONGEST = 64;
+    private static final int RECENT = 256;
+
+    private final Object2IntOpenHashMap<String> codes = new Object2IntOpenHashMap<>();
+
+    /** By the place of a text's tag. */
+    private final long[] recentTags = new long[RECENT];
+
+    private final byte[] recentCodes = new byte[RECENT];
+
+    /** Sets the codes of the rows from one up to another. They have tags. */
+    void code(ColumnVector texts, int from, int to, byte[] into) {
+        for (int row = from; row < to; row++) {
+            long tag = texts.tags[row];
+            int place = TextPool.placeOf(tag) % RECENT;
+            if (texts.isNull(row)) {
+                into[row] = NULL;
+                continue;
+            } else if (tag == TextPool.NO_TAG || recentTags[place] != tag) {
+                recentTags[place] = tag;
+                recentCodes[place] = (byte) codeOf(texts.texts[row]);
+            }
+            into[row] = recentCodes[place];
+        }
+    }
+
+    private int codeOf(String text) {
+        int code = text.length() > LONGEST ? OTHER : codes.getOrDefault(text, Math.min(OTHER, 1 + codes.size()));
+        if (code != OTHER && code > codes.size()) {
+            codes.put(text, code);
+        }
+        return code;
+    }
+}

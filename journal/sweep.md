@@ -1,0 +1,38 @@
+# Sweeping the folds that share no shape
+
+**The problem.** `varied` has 40,000 queries that each draw their own address, filter and select list, and a record matches 28 of them. Folding cost 4.4 to 5.2 µs a record, or about 165 ns a match,
+of which arithmetic was 3%. No step stood out: each match was listed, sorted by template, sorted by fold, and unpacked. The cost was in having a list of matches.
+
+**The design.** Rows wait, over batches, and are sorted by each *lead*: an expression on which many filters have a range. Each fold's candidates are then one stretch. The folds' programs lie in one array in
+the same order, and run tight loops over tiles of 2,048 sorted rows. Groups go to ordinary tables, so naming, faults, bytes and the partial's format are the index's own.
+
+All figures are `EngineBenchmark`'s ns a record up to the partial, for seed 7 at 600,000 records a second, on a Xeon VM with a load average of 50 to 70. Old and new ran side by side. Runs differ by 15%.
+
+| Step | ns | What it showed |
+|---|---|---|
+| The index | 4,500 to 5,000 | |
+| A prototype with kernels of its own, and no faults, masks, budgets or choice of leads | 1,120 to 1,310 | The mark to aim at |
+| Sorted stretches through `Evaluator`, and each fold's own template | 4,350; 3,390 with twice the rows in a sweep | **No gain.** I had guessed 1,300. A visit to a fold cost 2 µs, in misses on its expression's tree and on arrays by slot in 200 templates |
+| Arithmetic, ranges and tests of texts as flat steps, and templates whose slots are in the sweep's order | 2,525 | |
+| Each fold's groups side by side (`ListedKey`), and folds of small shared templates swept too | 2,120 | Grouping fell from 570 to 320 ns |
+| A comparison in place of arithmetic, in the test of a range | 2,190 | The compiler made a branch of it. Tests rose from 250 to 410 ns, so it was undone |
+| With a node's compiler options, and an early sweep before each second's end | 2,150 | What landed |
+
+A visit costs about 0.6 µs and a match 33 ns. What is left: states 410, grouping 370, tests 270, the alerts that stay in the index 300, arithmetic 220, sorting and gathering 200, writing partials 130.
+The prototype is still ahead because it fuses NULL into its values, skips the check for faults, and keeps its cells outside the tables.
+
+**One definition.** Steps call `Arithmetic` and the `AggregateState`s. Whatever has no step is left to `Evaluator` as an expression, so every query can be swept. A condition on one text column is evaluated until it
+has met each of the column's first 62 texts, and is then a bit mask.
+
+**Choosing.** Every fold starts in the index. A review tries each plan on 1,024 sampled rows, gives it the address with the fewest candidates, and keeps a lead only if its matches save twice what its sort costs. Folds
+of large shared templates earn a lead nothing, so the storm and the other ten mixes are never swept, and their figures did not move. Keeping a plan beside the index costs `varied` 15 MB a thread, and a fifth more time to add its queries.
+
+**Blame.** A sweep does earlier batches' work, so counting it against the batch in hand would blame cheap folds. It is excused from the allowance instead. A fold that costs over 100 units for each row that waited goes back
+to the index for good, where the old rules find it. Bytes are blamed as before, since the tables are the same.
+
+**Changes of queries.** Sweeping at each change would have made 20 more sweeps a second. Instead, a fold that changed while its rows waited has its stretch parted by time, into an entry for each part.
+
+**The wait at an epoch's end.** A partial must first sweep what waits. A sweep is sized to about 60 ms of counted work, and one goes 30 ms before each whole second. At 600,000 records a second the last one took 25 to 85 ms
+with the writing of the partial, against 15 to 35 for that alone. The index could not take that rate at all.
+
+**Not swept:** alerts, patterns, folds that join a table, lanes that close at each tick, and filters with no range, value or short list.
