@@ -1,5 +1,6 @@
 package dev.millrace.cli.local;
 
+import dev.millrace.server.runtime.ThreadCpu;
 import java.io.File;
 import java.io.IOException;
 import java.lang.management.CompilationMXBean;
@@ -21,7 +22,6 @@ final class Optimiser {
     private static final long CONFINED_FOR_MS = 24_000;
 
     private static final File THREADS = new File("/proc/self/task");
-    private static final String THREAD_NAME = "C2 Compiler";
 
     /** That of the threads which fold. With less, a node that is busy with cold code would stay so. */
     private static final String NICENESS = "5";
@@ -74,7 +74,7 @@ final class Optimiser {
     private static void applyToThreads(String... command) {
         for (File thread : Objects.requireNonNullElse(THREADS.listFiles(), new File[0])) {
             try {
-                if (Files.readString(thread.toPath().resolve("comm")).startsWith(THREAD_NAME)) {
+                if (Files.readString(thread.toPath().resolve("comm")).startsWith(ThreadCpu.OPTIMISER)) {
                     new ProcessBuilder(Stream.concat(Stream.of(command), Stream.of(thread.getName()))
                                     .toList())
                             .redirectErrorStream(true)

@@ -35,6 +35,11 @@ public final class SystemClock implements Clock {
     }
 
     @Override
+    public long optimiserCpuMs() {
+        return ThreadCpu.OF_PROCESS.readOptimiserMs();
+    }
+
+    @Override
     public synchronized double sharedCoresBusy() {
         if (sharedCores == null) {
             sharedCores = new SharedCores(Path.of("/proc"), Runtime.getRuntime().availableProcessors());

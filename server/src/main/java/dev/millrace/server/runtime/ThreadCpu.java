@@ -1,5 +1,6 @@
 package dev.millrace.server.runtime;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
@@ -7,7 +8,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The CPU time of a process by kind of thread, as Linux tells it. Java itself does not show its compilers' and its collector's threads.
@@ -15,6 +21,9 @@ import java.util.Map;
  */
 public final class ThreadCpu {
     public static final ThreadCpu OF_PROCESS = new ThreadCpu(Path.of("/proc/self"));
+
+    /** How the names of the optimising compiler's threads begin. */
+    public static final String OPTIMISER = "C2 Compiler";
 
     private static final long MS_PER_CLOCK_TICK = 10;
 
@@ -26,6 +35,7 @@ public final class ThreadCpu {
     private final Path process;
     private final Map<ThreadKind, Long> totalsMs = new EnumMap<>(ThreadKind.class);
     private Map<Path, Long> lastMs = Map.of();
+    private volatile @Nullable List<Path> optimiserThreads;
 
     ThreadCpu(Path process) {
         this.process = process;
@@ -47,16 +57,33 @@ public final class ThreadCpu {
         }
     }
 
-    private void count(Path thread, Map<Path, Long> nowMs) {
-        Stat stat;
-        try {
-            stat = statOf(thread);
-        } catch (IOException e) {
-            return; // It has just ended.
+    /** Cheap enough for the loop. It counts the threads that there were at the first call, which are all if their number is fixed. */
+    long readOptimiserMs() {
+        List<Path> threads = optimiserThreads;
+        if (threads == null) {
+            threads = Stream.of(Objects.requireNonNullElse(process.resolve("task").toFile().listFiles(), new File[0]))
+                    .map(File::toPath)
+                    .filter(thread -> statIfAlive(thread).filter(stat -> stat.name().startsWith(OPTIMISER)).isPresent())
+                    .toList();
+            optimiserThreads = threads;
         }
-        nowMs.put(thread, stat.cpuMs());
-        long usedMs = Math.max(0, stat.cpuMs() - lastMs.getOrDefault(thread, 0L));
-        totalsMs.merge(ThreadKind.of(stat.name()), usedMs, Long::sum);
+        return threads.stream().mapToLong(thread -> statIfAlive(thread).map(Stat::cpuMs).orElse(0L)).sum();
+    }
+
+    private void count(Path thread, Map<Path, Long> nowMs) {
+        statIfAlive(thread).ifPresent(stat -> {
+            nowMs.put(thread, stat.cpuMs());
+            long usedMs = Math.max(0, stat.cpuMs() - lastMs.getOrDefault(thread, 0L));
+            totalsMs.merge(ThreadKind.of(stat.name()), usedMs, Long::sum);
+        });
+    }
+
+    private static Optional<Stat> statIfAlive(Path thread) {
+        try {
+            return Optional.of(statOf(thread));
+        } catch (IOException hasEnded) {
+            return Optional.empty();
+        }
     }
 
     /** The name is in brackets, and may itself hold spaces and brackets. */

@@ -10,7 +10,7 @@ public enum ThreadKind {
     CPU("cpu-"),
     BACKGROUND("background-"),
     DISK("disk-"),
-    COMPILER("C1 Compiler", "C2 Compiler", "Sweeper"),
+    COMPILER("C1 Compiler", ThreadCpu.OPTIMISER, "Sweeper"),
 
     /** The serial collector runs on the VM's own thread. */
     COLLECTOR("GC Thread", "G1 ", "VM Thread", "ZWorker", "ZDriver", "Shenandoah"),

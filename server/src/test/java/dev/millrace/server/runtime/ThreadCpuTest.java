@@ -19,6 +19,7 @@ class ThreadCpuTest {
         write(process.resolve("task/3"), "odd) (name", 2, 8);
         assertThat(cpu.readMs())
                 .isEqualTo(Map.of(ThreadKind.CPU, 120L, ThreadKind.COMPILER, 80L, ThreadKind.OTHER, 100L));
+        assertThat(cpu.readOptimiserMs()).isEqualTo(80);
 
         Files.delete(process.resolve("task/1/stat"));
         write(process.resolve("task/4"), "cpu-2", 5, 0);
@@ -30,6 +31,7 @@ class ThreadCpuTest {
     @Test
     void thereIsNothingToTellWithoutProc(@TempDir Path empty) {
         assertThat(new ThreadCpu(empty).readMs()).isEmpty();
+        assertThat(new ThreadCpu(empty).readOptimiserMs()).isZero();
     }
 
     private static void write(Path folder, String name, int user, int system) throws IOException {

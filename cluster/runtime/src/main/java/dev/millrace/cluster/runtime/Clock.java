@@ -15,6 +15,11 @@ public interface Clock {
         return 0;
     }
 
+    /** The part of {@link #cpuMs} that went to the optimising compiler, which gives way to the node's own work. */
+    default long optimiserCpuMs() {
+        return 0;
+    }
+
     /** How much of the cores that this process shares with others was in use since the last call, from 0 to 1. Only {@link Headway} asks. */
     default double sharedCoresBusy() {
         return 0;

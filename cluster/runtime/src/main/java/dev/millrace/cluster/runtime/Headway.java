@@ -30,7 +30,7 @@ public final class Headway {
         this.clock = clock;
         this.cores = cores;
         lookedAtMs = clock.steadyMs();
-        cpuMs = clock.cpuMs();
+        cpuMs = neededCpuMs();
     }
 
     public boolean hasSpareCpu() {
@@ -46,12 +46,17 @@ public final class Headway {
         return spareShare;
     }
 
+    /** On a small node the optimising compiler takes all that is left, for the first minute. */
+    private long neededCpuMs() {
+        return clock.cpuMs() - clock.optimiserCpuMs();
+    }
+
     private synchronized void look(long nowMs) {
         long spanMs = nowMs - lookedAtMs;
         if (spanMs < SPAN_MS) {
             return;
         }
-        long cpuNowMs = clock.cpuMs();
+        long cpuNowMs = neededCpuMs();
         double busy = Math.max((double) (cpuNowMs - cpuMs) / spanMs / cores, clock.sharedCoresBusy());
         busyShare = busy + (busyShare - busy) * StrictMath.exp(-spanMs / MEMORY_MS);
         cpuMs = cpuNowMs;

@@ -10,6 +10,7 @@ class HeadwayTest {
     private long nowMs;
     private long usedMs;
     private double sharedBusy;
+    private double optimiserShare;
     private final Headway headway = new Headway(
             new Clock() {
                 @Override
@@ -25,6 +26,11 @@ class HeadwayTest {
                 @Override
                 public long cpuMs() {
                     return usedMs;
+                }
+
+                @Override
+                public long optimiserCpuMs() {
+                    return Math.round(optimiserShare * usedMs);
                 }
 
                 @Override
@@ -55,6 +61,12 @@ class HeadwayTest {
         sharedBusy = 0.95;
         after(3000, 0.5);
         assertThat(headway.hasSpareCpu()).isFalse();
+    }
+
+    @Test
+    void theOptimisingCompilerFillsNone() {
+        optimiserShare = 0.5;
+        assertThat(after(3000, 1)).isEqualTo(1);
     }
 
     private double after(long spanMs, double busy) {
