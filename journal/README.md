@@ -160,6 +160,7 @@ Each file records one design decision: the problem, what was tried and measured,
 - [upgrades](upgrades.md): Upgrades: handing over, resting, and folders that must open
 - [vote-gate](vote-gate.md): The vote gate, seats and founding
 - [warm-up](warm-up.md): A node that says it is ready is warm
+- [warm-up-of-small-nodes](warm-up-of-small-nodes.md): A warm-up that one core can finish
 - [weak-marks](weak-marks.md): Marks of two strengths
 - [whole-second-burst](whole-second-burst.md): The wait at each second, and what makes it worse on busy cores
 - [whole-storm](whole-storm.md): The whole storm, against release 0.1.0

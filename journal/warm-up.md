@@ -244,7 +244,9 @@ Making it takes 26 s against 12, and it slows `millrace -V` from 0.35 to 0.47 s,
 
 Our first runs with a cache seemed to gain, though Java had refused it: `-XX:-UseTypeSpeculation` changes `TypeProfileLevel`, which the cache must match.
 
-## Where it stands
+## Where it stood in 0.5.0
 
 On 8 cores of a busy machine, one run at 20M/s passed the whole verdict, with a calm of 257 ms and a storm of only 3 s. Calms at 5M/s were 277 and 293 ms. **`--mix assets` at 2M/s still misses**: 417 ms before the warm-up had alarms and 551 after, against 3 to 5.8 s at first.
 Eight one-core nodes had 843 ms, with marks.
+
+[Small nodes](warm-up-of-small-nodes.md) have since had theirs rebuilt.
