@@ -57,6 +57,10 @@ public final class RunningNode implements AutoCloseable {
     /** In CPU time. A sound task takes milliseconds. */
     private static final Duration LONGEST_TASK = Duration.ofMinutes(1);
 
+    private static final int LEAST_DISK_THREADS = 2;
+    private static final int MOST_DISK_THREADS = 8;
+    private static final long BYTES_A_DISK_THREAD = 64 << 20;
+
     private final MemoryAccount memory;
     private final FileDisk disk;
     private final StackedPool computePool;
@@ -80,8 +84,10 @@ public final class RunningNode implements AutoCloseable {
 
         disk = FileDisk.lock(config.dataDir());
         checkFormat(disk, config);
-        computePool = newCpuPool(cores, onFailure);
-        diskPool = Pools.newPool("disk", cores == 1 ? 2 : 8, onFailure);
+        // Spare threads keep a short fold from queueing behind the shards that close at a whole second, or behind a
+        // long statement.
+        computePool = Pools.newComputePool("cpu", Math.max(2, 2 * cores - 1), onFailure);
+        diskPool = Pools.newPool("disk", diskThreadsFor(memory), onFailure);
         loop = new NettyLoop(own(Sockets.newLoops("loop", 1)).next(), onFailure);
         NettyLoop bulkLoop = cores == 1
                 ? loop
@@ -189,12 +195,9 @@ public final class RunningNode implements AutoCloseable {
         } while (!diskPool.isIdle() && System.nanoTime() - deadlineNanos < 0);
     }
 
-    /**
-     * Spare threads keep a short fold from queueing behind the shards that close at a whole second. On one core the thread gives way to nobody,
-     * or sockets and compilers could leave it too little to close windows on time.
-     */
-    private static StackedPool newCpuPool(int cores, Consumer<Throwable> onFailure) {
-        return cores == 1 ? Pools.newPool("cpu", 1, onFailure) : Pools.newComputePool("cpu", 2 * cores - 1, onFailure);
+    /** They mostly wait, so even one core needs many, or the logs' syncs would queue behind others. But each has megabytes of buffers. */
+    private static int diskThreadsFor(MemoryAccount memory) {
+        return (int) Math.min(MOST_DISK_THREADS, LEAST_DISK_THREADS + memory.plannedBytes() / BYTES_A_DISK_THREAD);
     }
 
     private List<EventExecutor> loopThreads() {

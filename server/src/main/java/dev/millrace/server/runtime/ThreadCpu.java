@@ -61,13 +61,18 @@ public final class ThreadCpu {
     long readOptimiserMs() {
         List<Path> threads = optimiserThreads;
         if (threads == null) {
-            threads = Stream.of(Objects.requireNonNullElse(process.resolve("task").toFile().listFiles(), new File[0]))
+            threads = Stream.of(Objects.requireNonNullElse(
+                            process.resolve("task").toFile().listFiles(), new File[0]))
                     .map(File::toPath)
-                    .filter(thread -> statIfAlive(thread).filter(stat -> stat.name().startsWith(OPTIMISER)).isPresent())
+                    .filter(thread -> statIfAlive(thread)
+                            .filter(stat -> stat.name().startsWith(OPTIMISER))
+                            .isPresent())
                     .toList();
             optimiserThreads = threads;
         }
-        return threads.stream().mapToLong(thread -> statIfAlive(thread).map(Stat::cpuMs).orElse(0L)).sum();
+        return threads.stream()
+                .mapToLong(thread -> statIfAlive(thread).map(Stat::cpuMs).orElse(0L))
+                .sum();
     }
 
     private void count(Path thread, Map<Path, Long> nowMs) {
