@@ -44,7 +44,7 @@ final class QueryEndpoints {
                         SubscribeBody.parse(Requests.utf8(body)),
                         request.thread(),
                         request.headers(),
-                        Requests.values(request.url(), SecondFeeds.PARAMETER).contains("true")));
+                        Requests.value(request.url(), SecondFeeds.PARAMETER).equals("true")));
     }
 
     /** The name is sought as in a subscription: as it is, and then ignoring case. */
