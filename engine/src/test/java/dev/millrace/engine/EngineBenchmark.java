@@ -31,12 +31,13 @@ import java.util.stream.Stream;
 public final class EngineBenchmark {
     private static final int PARTITIONS = 8;
     private static final int TICK_MS = 20;
-    private static final int BATCH_ROWS = 4000;
+    private static final int BATCH_ROWS = Integer.getInteger("batch", 4000);
     private static final int MOST_DISTINCT_ROWS = 4_000_000;
     private static final int SAMPLED_ROWS = 500;
     private static final int WARMUP_SECONDS = Integer.getInteger("warmup", 62);
     private static final int MEASURED_SECONDS = Integer.getInteger("seconds", 20);
     private static final int PARTIALS = Integer.getInteger("partials", 1);
+    private static final long FOLD_BYTES = Long.getLong("foldBytes", FoldLimits.NONE.bytes());
     private static final long START = 1_800_000_000_000L;
 
     private final Workload workload;
@@ -118,6 +119,7 @@ public final class EngineBenchmark {
     }
 
     private void run() {
+        graphs.forEach(graph -> graph.limitTo(new FoldLimits(FOLD_BYTES, false, 0, FoldLimits.UNTIMED, () -> false)));
         LiveHeap.bytes();
         long heapBefore = LiveHeap.bytes();
         long started = cpuNanos();

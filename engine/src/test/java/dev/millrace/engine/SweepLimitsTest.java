@@ -55,6 +55,21 @@ class SweepLimitsTest {
     }
 
     @Test
+    void aTightLimitDoesNotLeaveEachBlockToBeSweptAlone() {
+        graph.limitTo(new FoldLimits(1 << 20, true, 0, FoldLimits.UNTIMED, () -> false));
+        MegaGraph.Fold fold = open();
+        graph.fold(batch(100_000, SweepLimitsTest::usual), List.of(fold));
+        long sweeps = IntStream.range(0, 40)
+                .filter(i -> {
+                    long work = graph.work();
+                    graph.fold(batch(500, SweepLimitsTest::usual), List.of(fold));
+                    return graph.work() - work > 100_000;
+                })
+                .count();
+        assertThat(sweeps).isBetween(1L, 5L);
+    }
+
+    @Test
     void aPartialThatIsNeverFinishedHoldsNothingForLong() {
         graph.fold(batch(1500, SweepLimitsTest::usual), List.of(open()));
         graph.fold(batch(500, SweepLimitsTest::usual), List.of(open()));

@@ -14,7 +14,10 @@ import java.util.Map;
 
 /** Copies of some columns of rows, which outlast their blocks. Each column keeps the index that it has in the record row. */
 final class KeptRows {
-    private static final int TEXT_BYTES = 44;
+    private static final int BYTES_OF_A_NUMBER = Long.BYTES + 1;
+
+    /** With its tag and code. */
+    private static final int BYTES_OF_A_TEXT = Integer.BYTES + Long.BYTES + 2;
 
     final ColumnBatch batch = new ColumnBatch(List.of(), 0);
     int count;
@@ -24,11 +27,15 @@ final class KeptRows {
 
     private final Map<Expr.Input, CommonTexts> commonTexts = new HashMap<>();
     private final List<Expr.Input> columns;
+    private final long bytesOfARow;
     private int capacity = -1;
     private long textBytes;
 
     KeptRows(Collection<Expr.Input> columns) {
         this.columns = List.copyOf(columns);
+        bytesOfARow = columns.stream()
+                .mapToLong(column -> column.type() == ColumnType.VARCHAR ? BYTES_OF_A_TEXT : BYTES_OF_A_NUMBER)
+                .sum();
         codes = new byte[columns.stream().mapToInt(Expr.Input::index).max().orElse(-1) + 1][0];
     }
 
@@ -39,7 +46,7 @@ final class KeptRows {
     /** Adds {@code rows[from]} up to {@code rows[to]}. */
     void add(ColumnBatch source, int[] rows, int from, int to) {
         if (count + to - from > capacity) {
-            grow(Math.max(count + to - from, 2 * capacity));
+            grow(Math.max(count + to - from, capacity + capacity / 2));
         }
         for (Expr.Input column : columns) {
             copy(source.column(column.index()), rows, from, to, batch.column(column.index()), count);
@@ -60,29 +67,32 @@ final class KeptRows {
         }
     }
 
-    /** Gives the last so many rows their codes. */
+    /** Gives the last so many rows their codes, and counts the texts that are not common as held. */
     void codeTexts(int rowCount) {
         for (Expr.Input column : columns) {
             if (column.type() == ColumnType.VARCHAR) {
-                commonTexts
+                textBytes += commonTexts
                         .computeIfAbsent(column, absent -> new CommonTexts())
                         .code(batch.column(column.index()), count - rowCount, count, codes[column.index()]);
             }
         }
     }
 
-    /** Counts the texts of the last so many rows as held. */
-    void chargeTexts(int rowCount) {
-        for (Expr.Input column : columns) {
-            ColumnVector values = batch.column(column.index());
-            for (int row = count - rowCount; values.type == ColumnType.VARCHAR && row < count; row++) {
-                textBytes += values.isNull(row) ? 0 : TEXT_BYTES + values.texts[row].length();
-            }
-        }
+    int capacity() {
+        return Math.max(0, capacity);
+    }
+
+    /** Without its texts. */
+    long bytesOfARow() {
+        return bytesOfARow;
+    }
+
+    long textBytes() {
+        return textBytes;
     }
 
     long retainedBytes() {
-        return (long) capacity * columns.size() * (Long.BYTES + Integer.BYTES) + textBytes;
+        return capacity() * bytesOfARow + textBytes;
     }
 
     void clear() {

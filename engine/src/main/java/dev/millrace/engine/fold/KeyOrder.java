@@ -6,6 +6,8 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 
 /** Rows and their keys. Once they are sorted, the rows of a range of keys are one stretch. A <em>rank</em> counts the distinct keys. */
 final class KeyOrder {
+    static final int BYTES_OF_A_ROW = 2 * (Long.BYTES + Integer.BYTES);
+
     private static final int MOST_DIGIT_BITS = 11;
 
     private long[] keys = LongArrays.EMPTY_ARRAY;
@@ -83,10 +85,6 @@ final class KeyOrder {
     /** The same for a key above the bound. */
     int rankAbove(long bound, int firstRank) {
         return bound == Long.MAX_VALUE ? rankCount : rankFrom(bound + 1, firstRank);
-    }
-
-    long retainedBytes() {
-        return (long) (Long.BYTES + Integer.BYTES) * (keys.length + otherKeys.length);
     }
 
     void clear() {

@@ -36,7 +36,7 @@ final class Sweep {
     private static final long AHEAD_MS = 30;
 
     /** The rows that wait, and what they add to partials, may each take one part in so many of the limit. */
-    private static final int PARTS_OF_THE_LIMIT = 4;
+    private static final int PARTS_OF_THE_LIMIT = 2;
 
     final List<Lead> leads;
     final List<KeyOrder> orders = new ArrayList<>();
@@ -97,7 +97,7 @@ final class Sweep {
     boolean isFull() {
         long aheadAt = Lane.WHOLE_SECONDS.epochEnd(latest) - AHEAD_MS;
         return rows.count >= (earliest < aheadAt && aheadAt <= latest ? 1 + mostRows / 4 : mostRows)
-                || (hasRows() && work.sweeps.retainedBytes() > mostBytes());
+                || (hasRows() && work.sweeps.waitingBytes() > mostBytes());
     }
 
     /** Whether rows for these folds could wait with those that do. */
@@ -186,12 +186,22 @@ final class Sweep {
         offsets.trim();
     }
 
+    /** Of the rows that wait. */
+    long waitingBytes() {
+        return rows.count * bytesOfARow() + rows.textBytes();
+    }
+
+    /** With the room that is kept for more. */
     long retainedBytes() {
-        long bytes = rows.retainedBytes() + (long) Long.BYTES * (needsOrder ? 3 : 1) * times.elements().length;
-        for (int i = 0; i < leads.size(); i++) {
-            bytes += orders.get(i).retainedBytes() + leads.get(i).tile.retainedBytes();
+        long bytes = rows.capacity() * bytesOfARow() + rows.textBytes();
+        for (Lead lead : leads) {
+            bytes += lead.tile.retainedBytes();
         }
         return bytes;
+    }
+
+    private long bytesOfARow() {
+        return rows.bytesOfARow() + (long) KeyOrder.BYTES_OF_A_ROW * leads.size() + (needsOrder ? 3L : 1L) * Long.BYTES;
     }
 
     private long mostBytes() {
@@ -213,7 +223,6 @@ final class Sweep {
             leads.get(i).probe.addKeys(block.batch, kept, count, first, work.sweeps.runner().evaluator, orders.get(i));
         }
         rows.add(block.batch, kept, 0, count);
-        rows.chargeTexts(count);
         rows.codeTexts(count);
         times.size(rows.count);
         Arrays.fill(times.elements(), first, rows.count, block.acceptedAt);

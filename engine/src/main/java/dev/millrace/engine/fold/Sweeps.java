@@ -51,6 +51,14 @@ final class Sweeps {
         return earliest;
     }
 
+    long waitingBytes() {
+        long bytes = 0;
+        for (Sweep sweep : used) {
+            bytes += sweep.waitingBytes();
+        }
+        return bytes;
+    }
+
     long retainedBytes() {
         long bytes = 0;
         for (Sweep sweep : used) {

@@ -181,7 +181,7 @@ final class SweptFolds {
             chosen.rows[i] = block.rows[i * block.count / count];
         }
         into.add(block.batch, chosen.rows, 0, count);
-        into.chargeTexts(count);
+        into.codeTexts(count);
         // Rows of such long texts are not worth sorting.
         sample = into.retainedBytes() > RowBlock.LARGE_BYTES ? null : into;
     }
