@@ -2,7 +2,6 @@ package dev.millrace.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.millrace.engine.fold.Dealer;
 import dev.millrace.records.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,11 +21,10 @@ class DealingTest {
     private final List<Bytes> partials =
             IntStream.range(0, 5).mapToObj(this::partialOf).toList();
 
-    /** Every windowed entry is dealt by key, however small. */
     static List<Bytes> throughHands(Lane lane, List<Bytes> partials, int hands) {
         return combineEach(
                 lane,
-                partials.stream().map(each -> Dealer.deal(lane, each, hands, 1)).toList(),
+                partials.stream().map(each -> Engine.deal(lane, each, hands)).toList(),
                 hands);
     }
 
@@ -48,11 +46,22 @@ class DealingTest {
         assertThat(reduced()).allSatisfy(hand -> assertThat(hand.length()).isLessThan(whole / HANDS * 5 / 4));
     }
 
+    @Test
+    void aGroupHasOneHandHoweverFewOthersItWasFoldedWith() {
+        List<Bytes> inSmallRuns = LongStream.range(0, 1000)
+                .mapToObj(run -> partialOf(0, 10 * run, 10))
+                .toList();
+        List<Bytes> mixed = new ArrayList<>(throughHands(LANE, partials.subList(0, 1), HANDS));
+        mixed.set(0, throughHands(LANE, inSmallRuns, HANDS).get(0));
+        WindowShard whole = shardWith(partials.subList(0, 1));
+        WindowShard joined = shardWith(mixed);
+
+        assertThat(joined.advanceTo(END).rows()).isEqualTo(whole.advanceTo(END).rows());
+        assertThat(joined.arithmeticFaults()).isNotEmpty().isEqualTo(whole.arithmeticFaults());
+    }
+
     private List<Bytes> reduced() {
-        return combineEach(
-                LANE,
-                partials.stream().map(each -> Engine.deal(LANE, each, HANDS)).toList(),
-                HANDS);
+        return throughHands(LANE, partials, HANDS);
     }
 
     private static List<Bytes> combineEach(Lane lane, List<List<Bytes>> dealt, int hands) {
@@ -64,10 +73,14 @@ class DealingTest {
     }
 
     private Bytes partialOf(int folder) {
+        return partialOf(folder, 500L * folder, 10_000);
+    }
+
+    private Bytes partialOf(int folder, long firstKey, int keys) {
         MegaGraph graph = Engine.newGraph(1);
         graph.add(query);
         MegaGraph.Fold fold = graph.open(LANE, END);
-        Bytes rows = stream.encode(LongStream.range(500L * folder, 500L * folder + 10_000)
+        Bytes rows = stream.encode(LongStream.range(firstKey, firstKey + keys)
                 .mapToObj(key -> new Object[] {key, (double) ((key + folder) % 100)})
                 .toList());
         graph.fold(new LoggedRows(0, stream.schema(), END - 1, 10_000L * folder, rows, new int[0]), List.of(fold));

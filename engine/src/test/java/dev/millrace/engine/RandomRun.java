@@ -35,10 +35,15 @@ final class RandomRun {
 
     /** Something that is told of changes in order, each at its own pace. */
     private final class Listener {
+        private final Random dice;
         private int told;
 
+        Listener(Random dice) {
+            this.dice = dice;
+        }
+
         void catchUp(long time, Consumer<Change> action) {
-            long through = time + (random.nextInt(4) == 0 ? random.nextInt(1000) : 0);
+            long through = time + (dice.nextInt(4) == 0 ? dice.nextInt(1000) : 0);
             while (told < changes.size() && changes.get(told).time <= through) {
                 action.accept(changes.get(told++));
             }
@@ -159,7 +164,9 @@ final class RandomRun {
     }
 
     private void runLane(Lane lane) {
-        List<Folder> folders = List.of(new Folder(), new Folder(), new Folder());
+        List<Folder> folders = List.of(new Folder(random), new Folder(random), new Folder(random));
+        Random shadowDice = new Random(log.size());
+        List<Folder> shadows = List.of(new Folder(shadowDice), new Folder(shadowDice));
         List<Owner> owners = IntStream.range(0, PARTITIONS)
                 .mapToObj(partition -> new Owner(lane, partition))
                 .toList();
@@ -167,7 +174,10 @@ final class RandomRun {
         log.forEach(batch -> epochs.computeIfAbsent(lane.epochEnd(batch.acceptedAt()), end -> new ArrayList<>())
                 .add(batch));
         epochs.forEach((epochEnd, batches) -> {
-            List<List<Bytes>> partials = foldEpoch(lane, epochEnd, batches, folders);
+            List<List<Bytes>> partials = foldEpoch(lane, epochEnd, batches, folders, random);
+            boolean isDealt = epochEnd / lane.epochEnd(0) % 2 == 0;
+            List<List<Bytes>> again =
+                    isDealt ? foldEpoch(lane, epochEnd, new ArrayList<>(batches), shadows, shadowDice) : List.of();
             for (Owner owner : owners) {
                 List<Bytes> own = new ArrayList<>(
                         partials.stream().map(all -> all.get(owner.partition)).toList());
@@ -177,8 +187,12 @@ final class RandomRun {
                     some.clear();
                     own.add(combined);
                 }
-                if (epochEnd / lane.epochEnd(0) % 2 == 0) {
+                if (isDealt) {
+                    // One hand comes from another run of the same batches.
                     own = DealingTest.throughHands(lane, own, 3);
+                    List<Bytes> others = again.stream().map(all -> all.get(owner.partition)).toList();
+                    int hand = shadowDice.nextInt(3);
+                    own.set(hand, DealingTest.throughHands(lane, others, 3).get(hand));
                 }
                 Collections.shuffle(own, random);
                 owner.take(epochEnd, own);
@@ -187,18 +201,18 @@ final class RandomRun {
         owners.forEach(owner -> owner.advanceTo(endOfTime));
     }
 
-    private List<List<Bytes>> foldEpoch(Lane lane, long epochEnd, List<LoggedRows> batches, List<Folder> folders) {
-        Collections.shuffle(batches, random);
-        int foldCount = 1 + random.nextInt(4);
+    private List<List<Bytes>> foldEpoch(Lane lane, long epochEnd, List<LoggedRows> batches, List<Folder> folders, Random dice) {
+        Collections.shuffle(batches, dice);
+        int foldCount = 1 + dice.nextInt(4);
         List<MegaGraph.Fold> folds = new ArrayList<>();
         for (int i = 0; i < foldCount; i++) {
             folds.add(folders.get(i % folders.size()).graph.open(lane, epochEnd));
         }
         for (int i = 0; i < batches.size(); i++) {
-            int chosen = random.nextInt(foldCount);
+            int chosen = dice.nextInt(foldCount);
             Folder folder = folders.get(chosen % folders.size());
             folder.catchUp(batches.get(i).acceptedAt());
-            if (random.nextInt(3) == 0) {
+            if (dice.nextInt(3) == 0) {
                 folder.graph.forgetEndedBy(batches.stream()
                         .skip(i)
                         .mapToLong(LoggedRows::acceptedAt)
@@ -212,7 +226,11 @@ final class RandomRun {
 
     private final class Folder {
         final MegaGraph graph = new MergedPlans(PARTITIONS, sweepRules);
-        private final Listener listener = new Listener();
+        private final Listener listener;
+
+        Folder(Random dice) {
+            listener = new Listener(dice);
+        }
 
         void catchUp(long time) {
             listener.catchUp(time, change -> {
@@ -229,7 +247,7 @@ final class RandomRun {
         final int partition;
         private final Lane lane;
         private WindowShard shard;
-        private Listener listener = new Listener();
+        private Listener listener = new Listener(random);
         private long restoredAt;
         private long advancedTo;
 
@@ -266,7 +284,7 @@ final class RandomRun {
                 Bytes checkpoint = shard.checkpoint();
                 Map<Long, Long> faults = shard.arithmeticFaults();
                 shard = newShard(lane);
-                listener = new Listener();
+                listener = new Listener(random);
                 restoredAt = time;
                 listener.catchUp(time, this::tell);
                 shard.restore(checkpoint);

@@ -40,7 +40,16 @@ public final class BodySlices {
 
     /** A body for each hand, with the groups whose keys hash to it. The hash is the same on every node. */
     public static List<Bytes> deal(Bytes body, int hands) {
-        return divide(body, hands, key -> Math.floorMod(HashCommon.mix(key.hashCode()), hands));
+        return divide(body, hands, key -> Math.floorMod(hashOf(key), hands));
+    }
+
+    /** A key may have lost the zeros at its end, so it is read backwards, and they add nothing. */
+    private static int hashOf(Bytes key) {
+        int hash = 0;
+        for (int at = key.offset() + key.length() - 1; at >= key.offset(); at--) {
+            hash = 257 * hash + (key.array()[at] & 0xFF);
+        }
+        return HashCommon.murmurHash3(hash);
     }
 
     private static List<Bytes> divide(Bytes body, int parts, ToIntFunction<Bytes> partOfKey) {
