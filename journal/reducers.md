@@ -7,7 +7,7 @@ of that thread for each second. Merged beforehand, they are 1.2 MB again, or 12 
 
 ## What we built
 
-[The manual](../docs/folding.md#reducers) has the steps. These are the choices behind them.
+[The manual](../docs/folding.md#the-route) has the steps. These are the choices behind them.
 
 **Hands are joined only if they come from the same partials.** The first design had a replica take the first copy of each hand, once that covered the epoch. That is wrong. A first run may hold a query's
 groups in a large entry, which is dealt by key, where a rerun of the same batches holds them in small ones, which go to one hand whole. One hand from each would count some groups twice and lose others.

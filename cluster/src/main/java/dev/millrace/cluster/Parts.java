@@ -14,7 +14,6 @@ import dev.millrace.cluster.definitions.Outdated;
 import dev.millrace.cluster.definitions.SqlRequests;
 import dev.millrace.cluster.delivery.Delivery;
 import dev.millrace.cluster.derived.Derivers;
-import dev.millrace.cluster.fold.Combiner;
 import dev.millrace.cluster.fold.FoldStage;
 import dev.millrace.cluster.fold.ShardMail;
 import dev.millrace.cluster.log.Log;
@@ -22,6 +21,7 @@ import dev.millrace.cluster.log.TimedProducers;
 import dev.millrace.cluster.overview.OverviewService;
 import dev.millrace.cluster.reduce.Collector;
 import dev.millrace.cluster.reduce.Dealing;
+import dev.millrace.cluster.reduce.EarlierRoutes;
 import dev.millrace.cluster.reduce.Reducer;
 import dev.millrace.cluster.reruns.Outbox;
 import dev.millrace.cluster.reruns.RerunRequests;
@@ -67,7 +67,6 @@ final class Parts {
     final LocalEntry local;
     final OwnBatches ownBatches;
     final TableHost tables;
-    final Combiner combiner;
     final Dealing dealing;
     final Reducer reducer;
     final RerunService reruns;
@@ -108,14 +107,13 @@ final class Parts {
         sequencer.weighTablesWith(tables::loggedBytes);
 
         ShardMail mail = new ShardMail(environment.loop(), messenger, ticks.view());
-
-        combiner = new Combiner(environment, messenger, ticks, mail);
-        dealing = new Dealing(environment, messenger, ticks.view());
+        EarlierRoutes.serve(messenger, mail);
+        dealing = new Dealing(environment, messenger, ticks, mail);
         reducer = new Reducer(environment, messenger, ticks, mail);
         RollCall rollCall = new RollCall(messenger, environment.clock());
         Collector collector = new Collector(environment, messenger, ticks, rollCall);
-        Outbox outbox = new Outbox(environment, mail, combiner, dealing);
-        FoldStage folds = new FoldStage(environment, ticks, tables, outbox::sendFirstRun);
+        Outbox outbox = new Outbox(environment, mail, dealing);
+        FoldStage folds = new FoldStage(environment, ticks, tables, messenger.headway(), outbox::sendLive);
         ownBatches = new OwnBatches(environment.clock(), ticks, log.batches(), folds);
         RequestMemory requests = new RequestMemory(environment.memory().share(MemoryUse.INGEST));
         admission =
@@ -163,18 +161,7 @@ final class Parts {
         delays = new DelayMeter(environment.clock());
         eventLog = new EventLog(ticks);
         // They hear each tick in this order.
-        Stream.of(
-                        tables,
-                        eventLog,
-                        admission,
-                        ownBatches,
-                        combiner,
-                        reducer,
-                        collector,
-                        shards,
-                        derivers,
-                        sinks,
-                        outdated)
+        Stream.of(tables, eventLog, admission, ownBatches, reducer, collector, shards, derivers, sinks, outdated)
                 .forEach(ticks::addListener);
 
         consensus = sequencer.start(

@@ -78,9 +78,13 @@ final class SelfReport {
         List<StepCounts> steps = List.of(
                 parts.entrance.counts(),
                 parts.ownBatches.counts(),
+                parts.ownBatches.shadowCounts(),
                 new StepCounts("rerun", 0, 0, parts.reruns.rowsRun()),
-                parts.combiner.counts(),
-                new StepCounts("reduce", 0, parts.dealing.batchesDealt(), parts.reducer.batchesTaken()));
+                new StepCounts(
+                        "combine",
+                        parts.dealing.batchesSentDirect(),
+                        parts.dealing.batchesDealt(),
+                        parts.reducer.batchesTaken()));
         return new NodeReport.Health(
                 ready,
                 parts.log.auditedThrough(),
@@ -95,7 +99,7 @@ final class SelfReport {
                 parts.messenger.recentPeers(),
                 parts.slowness.measureMs(),
                 steps,
-                parts.dealing.sizes().largestAt(parts.ticks.view().time()),
+                List.of(),
                 parts.delays.reportedCounts(),
                 parts.shards.progress(),
                 Stream.of(

@@ -190,7 +190,8 @@ final class RandomRun {
                 if (isDealt) {
                     // One hand comes from another run of the same batches.
                     own = DealingTest.throughHands(lane, own, 3);
-                    List<Bytes> others = again.stream().map(all -> all.get(owner.partition)).toList();
+                    List<Bytes> others =
+                            again.stream().map(all -> all.get(owner.partition)).toList();
                     int hand = shadowDice.nextInt(3);
                     own.set(hand, DealingTest.throughHands(lane, others, 3).get(hand));
                 }
@@ -201,7 +202,8 @@ final class RandomRun {
         owners.forEach(owner -> owner.advanceTo(endOfTime));
     }
 
-    private List<List<Bytes>> foldEpoch(Lane lane, long epochEnd, List<LoggedRows> batches, List<Folder> folders, Random dice) {
+    private List<List<Bytes>> foldEpoch(
+            Lane lane, long epochEnd, List<LoggedRows> batches, List<Folder> folders, Random dice) {
         Collections.shuffle(batches, dice);
         int foldCount = 1 + dice.nextInt(4);
         List<MegaGraph.Fold> folds = new ArrayList<>();

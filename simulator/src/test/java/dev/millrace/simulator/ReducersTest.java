@@ -7,7 +7,7 @@ import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.ticks.StepCounts;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
-import dev.millrace.cluster.view.ReducerPlan;
+import dev.millrace.cluster.view.RoutePlan;
 import dev.millrace.cluster.view.Topology;
 import dev.millrace.engine.Lane;
 import dev.millrace.records.ResultValues;
@@ -21,9 +21,11 @@ import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every node folds, and sends its partials through reducers. Each key is counted once, whatever fails, and whenever. */
@@ -32,7 +34,6 @@ class ReducersTest {
             "SELECT COUNT(*) AS n FROM TUMBLE(s, accepted_at, INTERVAL '1' SECOND) GROUP BY window_end, id";
     private static final int NODES = 7;
 
-    /** Enough to be dealt by key. */
     private static final int KEYS = 1500;
 
     /** The frames from just before a second's last tick until its results are out are fewer than this. */
@@ -51,6 +52,9 @@ class ReducersTest {
     enum Role {
         /** It is a replica too, but no reducer. */
         FOLDER,
+        /** So that its batches must be rerun. */
+        FOLDER_AND_SHADOW,
+        SHADOW,
         REDUCER,
         BOTH_REDUCERS
     }
@@ -58,33 +62,52 @@ class ReducersTest {
     private Scene scene = new Scene(Shape.ofNodes(NODES).withReducers(), PER_KEY);
     private final NavigableMap<Long, Long> requestsByEnd = new TreeMap<>();
     private int folders = Integer.MAX_VALUE;
+    private int keys = KEYS;
+    private int fedAtMs = 700;
 
     @Test
     void aHealthyClusterReducesEverySecondAndRerunsNothing() {
         begin();
-        long dealtBefore = total("reduce", StepCounts::routedOn);
+        long dealtBefore = total("combine", StepCounts::routedOn);
         assertThat(delayOf(feedASecond())).isLessThan(50);
 
-        assertThat(total("reduce", StepCounts::routedOn) - dealtBefore).isEqualTo(NODES);
+        assertThat(total("combine", StepCounts::routedOn) - dealtBefore).isEqualTo(NODES);
         assertThat(total("rerun", StepCounts::ranForOthers)).isZero();
         checkEveryWindow();
     }
 
     @ParameterizedTest
-    @CsvSource({"31, 0", "33, 8"})
-    void byDefaultOnlyManyFoldersHaveReducersAndOnlyWhileTheyFold(int nodes, int hands) {
-        scene = new Scene(nodes, PER_KEY);
+    @CsvSource({"1500, 0", "30000, 5"})
+    void byDefaultOnlyALargeShardHasReducersAndOnlyWhileItsPartialsAreLarge(int keyCount, int hands) {
+        scene = new Scene(33, PER_KEY);
+        keys = keyCount;
         begin();
-        assertThat(plan().handsOf(Lane.WHOLE_SECONDS)).isEqualTo(hands);
+        assertThat(handsIn(plan())).isEqualTo(hands);
         assertThat(plan().memberIds()).doesNotHaveDuplicates();
-        scene.world.runFor(13_000);
-        assertThat(plan().handsOf(Lane.WHOLE_SECONDS)).isZero();
+        scene.world.runFor(14_000);
+        assertThat(plan()).isEqualTo(RoutePlan.DIRECT);
+        checkEveryWindow();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"KILL", "PAUSE"})
+    void aShadowStandsInForAFolderThatStallsAtTheSecondsEnd(Fault fault) {
+        giveShadows();
+        begin();
+        long end = feedASecond();
+        List<Host> victims = victimsOf(Role.FOLDER);
+        scene.world.runFor(end - 1 - scene.world.wallMs());
+        strike(fault, victims);
+
+        assertThat(delayOf(end)).isLessThan(50);
+        assertThat(total("rerun", StepCounts::ranForOthers)).isZero();
         checkEveryWindow();
     }
 
     @Test
     void aLargeClusterKeepsHomesReducersAndReplicasApart() {
         scene = new Scene(80, PER_KEY);
+        keys = 15_000;
         begin();
 
         Topology topology = view().topology();
@@ -162,6 +185,34 @@ class ReducersTest {
         "CUT_OFF, BOTH_REDUCERS"
     })
     void aFaultAtAnyStepChangesNoCount(Fault fault, Role role) {
+        strikeAtEachStep(fault, role);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "KILL, FOLDER",
+        "PAUSE, FOLDER",
+        "KILL, SHADOW",
+        "PAUSE, FOLDER_AND_SHADOW",
+        "CUT_OFF, FOLDER_AND_SHADOW"
+    })
+    void norDoesOneWhereShadowsRaceTheFolders(Fault fault, Role role) {
+        giveShadows();
+        strikeAtEachStep(fault, role);
+        assertThat(total("shadow", StepCounts::ranForOthers)).isPositive();
+    }
+
+    /** Nodes need two cores for that, and fold only the tail of a second twice. */
+    private void giveShadows() {
+        for (Host host : scene.fleet.hosts()) {
+            host.machine().setCpuCount(2);
+            host.machine().kill();
+        }
+        scene.awaitReady();
+        fedAtMs = 910;
+    }
+
+    private void strikeAtEachStep(Fault fault, Role role) {
         begin();
         for (long frames = 0; frames < FRAMES; frames++) {
             long end = feedASecond();
@@ -207,10 +258,10 @@ class ReducersTest {
     /** Gives the second's end. */
     private long feedASecond() {
         scene.awaitReady();
-        scene.world.runFor(Math.floorMod(700 - scene.world.wallMs(), 1000));
+        scene.world.runFor(Math.floorMod(fedAtMs - scene.world.wallMs(), 1000));
         IntStream.range(0, scene.fleet.hosts().size())
                 .limit(folders)
-                .mapToObj(node -> scene.ingest(node, LongStream.range(0, KEYS)))
+                .mapToObj(node -> scene.ingest(node, LongStream.range(0, keys)))
                 .toList()
                 .forEach(ack -> requestsByEnd.merge(
                         Lane.WHOLE_SECONDS.epochEnd(scene.await(ack).acceptedAt()), 1L, Long::sum));
@@ -229,9 +280,9 @@ class ReducersTest {
         assertThat(scene.windows().map(ResultLine.Window::end)).containsExactlyElementsOf(requestsByEnd.keySet());
         scene.windows().forEach(window -> {
             ByteReader rows = new ByteReader(window.rows());
-            assertThat(window.rowCount()).isEqualTo(KEYS);
+            assertThat(window.rowCount()).isEqualTo(keys);
             assertThat(Stream.generate(() -> ResultValues.read(rows))
-                            .limit(KEYS)
+                            .limit(keys)
                             .distinct())
                     .containsExactly(requestsByEnd.get(window.end()));
         });
@@ -239,16 +290,14 @@ class ReducersTest {
 
     /** Never the subscriber's node. */
     private List<Host> victimsOf(Role role) {
-        ReducerPlan plan = view().reducers().of(Lane.WHOLE_SECONDS, requestsByEnd.lastKey());
-        assertThat(plan.handsOf(Lane.WHOLE_SECONDS)).isEqualTo(2);
+        RoutePlan plan = view().routes().of(Lane.WHOLE_SECONDS, requestsByEnd.lastKey());
+        assertThat(handsIn(plan)).isEqualTo(2);
         Stream<List<Integer>> choices = switch (role) {
-            case FOLDER ->
-                IntStream.range(0, NODES)
-                        .filter(id -> !plan.memberIds().contains(id))
-                        .mapToObj(List::of);
+            case FOLDER -> shadowedFolders(plan).map(List::of);
+            case SHADOW -> shadowedFolders(plan).map(id -> List.of(shadowOf(id)));
+            case FOLDER_AND_SHADOW -> shadowedFolders(plan).map(id -> List.of(id, shadowOf(id)));
             case REDUCER -> plan.memberIds().stream().map(List::of);
-            case BOTH_REDUCERS ->
-                IntStream.range(0, plan.handsOf(Lane.WHOLE_SECONDS)).mapToObj(plan::reducersOf);
+            case BOTH_REDUCERS -> IntStream.range(0, 2).mapToObj(hand -> plan.reducersOf(wayIn(plan), hand));
         };
         return choices.map(ids -> ids.stream().map(this::hostOf).toList())
                 .filter(hosts -> !hosts.contains(scene.fleet.hosts().get(0)))
@@ -256,12 +305,31 @@ class ReducersTest {
                 .orElseThrow();
     }
 
+    private Stream<Integer> shadowedFolders(RoutePlan plan) {
+        return IntStream.range(0, NODES)
+                .filter(id -> !plan.memberIds().contains(id))
+                .boxed();
+    }
+
+    private static int shadowOf(int memberId) {
+        return (memberId + 1) % NODES;
+    }
+
+    private RoutePlan.@Nullable Way wayIn(RoutePlan plan) {
+        return plan.wayOf(view().catalog().queries().iterator().next().shard());
+    }
+
+    private int handsIn(RoutePlan plan) {
+        RoutePlan.Way way = wayIn(plan);
+        return way == null ? 0 : way.hands();
+    }
+
     private ClusterView view() {
         return ((Node) scene.node(0)).view();
     }
 
-    private ReducerPlan plan() {
-        return view().reducers().newest();
+    private RoutePlan plan() {
+        return view().routes().newest();
     }
 
     private Host hostOf(int memberId) {

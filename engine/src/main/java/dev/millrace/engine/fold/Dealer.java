@@ -26,7 +26,9 @@ public final class Dealer {
         Arrays.setAll(out, hand -> new ByteWriter(partial.length() / hands * 9 / 8));
         for (ByteReader in = new ByteReader(partial); in.remaining() > 0; ) {
             PartialEntry entry = PartialEntry.read(in);
-            if (!lane.hasWindows() || Twin.isTwin(entry.queryId()) || entry.body().length() == 0) {
+            if (!lane.hasWindows()
+                    || Twin.isTwin(entry.queryId())
+                    || entry.body().length() == 0) {
                 entry.write(out[0]);
                 continue;
             }

@@ -72,10 +72,7 @@ public final class Epoch {
             lost.removeAll(LongList.of(piece.lost()));
         }
         for (List<Piece> pieces : List.of(unmerged, spares)) {
-            heldBytes -= pieces.stream()
-                    .filter(unwanted)
-                    .mapToLong(piece -> piece.bytes().length())
-                    .sum();
+            heldBytes -= bytesIn(pieces.stream().filter(unwanted).toList());
             pieces.removeIf(unwanted);
         }
     }
@@ -125,35 +122,38 @@ public final class Epoch {
         return missing;
     }
 
-    private List<BatchRef> findMissing() {
-        LongSet withSpares = spares.isEmpty() ? covered : new LongOpenHashSet(covered);
-        List<Piece> needed = new ArrayList<>();
-        long unneededBytes = 0;
+    /** Those that go with the accepted partials and with each other, the widest first. Their batches are added to the keys. */
+    private List<Piece> usableSpares(LongSet keys) {
+        List<Piece> usable = new ArrayList<>();
         spares.sort(Comparator.comparingInt(spare -> -spare.covered().length));
         for (Piece spare : spares) {
-            if (!overlaps(spare, withSpares)) {
-                Arrays.stream(spare.covered()).forEach(withSpares::add);
-                needed.add(spare);
-            } else {
-                unneededBytes += spare.bytes().length();
+            if (!overlaps(spare, covered) && !overlaps(spare, keys)) {
+                Arrays.stream(spare.covered()).forEach(keys::add);
+                usable.add(spare);
             }
         }
+        return usable;
+    }
+
+    private List<BatchRef> findMissing() {
+        LongSet spared = new LongOpenHashSet(0);
+        List<Piece> needed = usableSpares(spared);
         List<BatchRef> uncovered = new ArrayList<>();
         for (BatchRef batch : expected) {
-            if (!withSpares.contains(batch.key())) {
+            if (!covered.contains(batch.key()) && !spared.contains(batch.key())) {
                 uncovered.add(batch);
             }
         }
         if (uncovered.isEmpty()) {
             needed.forEach(this::accept);
+            heldBytes -= bytesIn(spares) - bytesIn(needed);
             spares.clear();
-            heldBytes -= unneededBytes;
             Invariants.check(covered.size() == expected.size(), "partials cover only their own epoch's batches");
         }
         return uncovered;
     }
 
-    /** The chosen batches, of those named so far, that no partial or spare covers. It settles nothing. */
+    /** The chosen batches, of those named so far, that neither the accepted partials nor the spares that go with them cover. It settles nothing. */
     public List<BatchRef> lacking(Predicate<BatchRef> chosen) {
         return batchesAt(lackingPositions(chosen));
     }
@@ -161,7 +161,7 @@ public final class Epoch {
     /** The same, as positions among the epoch's batches. Those are alike in every account of a lane's founding shards. */
     public BitSet lackingPositions(Predicate<BatchRef> chosen) {
         LongSet spared = new LongOpenHashSet(0);
-        spares.forEach(spare -> Arrays.stream(spare.covered()).forEach(spared::add));
+        usableSpares(spared);
         BitSet lacking = new BitSet();
         for (int position = 0; position < expected.size(); position++) {
             BatchRef batch = expected.get(position);
@@ -222,6 +222,10 @@ public final class Epoch {
         }
         lost.addElements(lost.size(), piece.lost());
         unmerged.add(piece);
+    }
+
+    private static long bytesIn(List<Piece> pieces) {
+        return pieces.stream().mapToLong(piece -> piece.bytes().length()).sum();
     }
 
     private static boolean overlaps(Piece piece, LongSet keys) {

@@ -4,10 +4,7 @@ import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.ShardMap;
 import dev.millrace.engine.Lane;
 import dev.millrace.records.wire.Bytes;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.function.Function;
 import java.util.function.IntPredicate;
 
 /**
@@ -24,33 +21,6 @@ public record LanePartial(
         Lane lane, long epochEnd, long[] covered, long[] lost, boolean spare, long mapChangedAt, List<Piece> pieces) {
     /** It has no bytes if nothing matched. */
     public record Piece(int partition, Bytes bytes) {}
-
-    /** Of partials that speak for the same shards in one epoch, and do not overlap. */
-    public static LanePartial merge(List<LanePartial> partials, Function<List<Bytes>, Bytes> mergePieces) {
-        LanePartial first = partials.get(0);
-        List<Piece> pieces = new ArrayList<>();
-        for (Piece piece : first.pieces) {
-            List<Bytes> written = partials.stream()
-                    .map(partial -> partial.pieceOf(piece.partition()))
-                    .filter(bytes -> bytes.length() > 0)
-                    .toList();
-            Bytes merged =
-                    written.isEmpty() ? Bytes.EMPTY : written.size() == 1 ? written.get(0) : mergePieces.apply(written);
-            pieces.add(new Piece(piece.partition(), merged));
-        }
-        return new LanePartial(
-                first.lane,
-                first.epochEnd,
-                partials.stream()
-                        .flatMapToLong(partial -> Arrays.stream(partial.covered))
-                        .toArray(),
-                partials.stream()
-                        .flatMapToLong(partial -> Arrays.stream(partial.lost))
-                        .toArray(),
-                false,
-                partials.stream().mapToLong(LanePartial::mapChangedAt).max().orElseThrow(),
-                pieces);
-    }
 
     public List<ShardId> shards() {
         return pieces.stream()

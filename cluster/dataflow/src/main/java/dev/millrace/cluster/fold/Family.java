@@ -143,7 +143,7 @@ final class Family {
 
     /** Finishing them frees memory, and so need not wait for any. */
     boolean hasPartialsToSend() {
-        return task == null && worker != null && worker.hasPartialsEndingBy(line.closedThrough());
+        return task == null && worker != null && worker.hasPartialsDueBy(line.closedThrough());
     }
 
     /** What its next step may add to what it holds: a whole limit at first, and then going by its steps so far. */
@@ -187,7 +187,7 @@ final class Family {
     void tidy(boolean memoryIsShort) {
         if (worker != null
                 && task == null
-                && !worker.hasPartialsEndingBy(Long.MAX_VALUE)
+                && !worker.hasPartialsDueBy(Long.MAX_VALUE)
                 && (memoryIsShort || nowMs() - workedAtMs > KEEP_IDLE_GRAPH_MS)) {
             worker.retire();
             worker = null;

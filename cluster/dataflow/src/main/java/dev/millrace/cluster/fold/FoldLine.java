@@ -22,6 +22,7 @@ final class FoldLine {
     private final FoldContext node;
     private final ClusterView view;
     private final Scope scope;
+    private final boolean isShadow;
     private final Budget budget;
     private final Consumer<LanePartial> output;
     private final MemoryAccount.Share memory;
@@ -32,13 +33,23 @@ final class FoldLine {
     private long unfinishedWork;
 
     FoldLine(FoldContext node, Scope scope, Budget budget, Consumer<LanePartial> output) {
+        this(node, scope, false, budget, output);
+    }
+
+    private FoldLine(FoldContext node, Scope scope, boolean isShadow, Budget budget, Consumer<LanePartial> output) {
         this.node = node;
+        this.isShadow = isShadow;
         this.scope = scope;
         this.budget = budget;
         this.output = output;
         view = node.ticks().view();
         memory = node.environment().memory().share(MemoryUse.FOLDS);
         queue = new FoldQueue(node.environment().clock(), view, node.tables(), budget::awaitsSplit);
+    }
+
+    /** It has its limits from the budget, and tells that nothing. */
+    static FoldLine ofShadow(FoldContext node, Budget budget, Consumer<LanePartial> output) {
+        return new FoldLine(node, Scope.FOUNDING, true, budget, output);
     }
 
     /** Takes batches of one tick, which the caller charges for. */
@@ -51,6 +62,11 @@ final class FoldLine {
         }
         batches.forEach(this::markUnsent);
         add(new FoldJob(batches, scope, false, nowMs(), this::send, done));
+    }
+
+    /** The same for a shadow's line, which owes nobody its partials. */
+    void addShadowed(List<LoadedBatch> batches, Scope lanes, Runnable done) {
+        add(new FoldJob(batches, lanes, false, nowMs(), output, done));
     }
 
     void addSpare(List<LoadedBatch> batches, Scope wanted, Consumer<LanePartial> to, Runnable done) {
@@ -89,20 +105,32 @@ final class FoldLine {
         } else if (job != null && !job.spare()) {
             job.batches().forEach(batch -> unsentLanes.remove(batch.ref().key()));
         }
-        Consumer<LanePartial> to = job == null ? this::send : job.output();
+        Consumer<LanePartial> to = job != null ? job.output() : isShadow ? output : this::send;
         FoldTask task = new FoldTask(
                 inputs,
                 budget.ordersFor(job, job == null ? scope : job.scope(), closedThrough),
                 partial -> node.environment().loop().execute(() -> to.accept(partial)));
         task.presentTime = view.time();
+        task.sending = sending();
         return task;
+    }
+
+    private FoldTask.Sending sending() {
+        if (isShadow) {
+            return FoldTask.Sending.AS_SHADOW;
+        } else if (!node.headway().hasSpareCpu()) {
+            return FoldTask.Sending.SPARING;
+        }
+        return scope.equals(Scope.FOUNDING) && view.routes().newest().hasShadows()
+                ? FoldTask.Sending.SHADOWED
+                : FoldTask.Sending.EARLY;
     }
 
     void settle(@Nullable FoldJob job, FoldTask task) {
         if (!task.orders.spare()) {
             task.abandoned.forEach(abandoned -> markSent(abandoned.lane(), abandoned.keys()));
         }
-        if (task.outgrew != null) {
+        if (task.outgrew != null && !isShadow) {
             budget.onOutgrown(task.outgrew, task.orders);
         }
         if (job != null) {

@@ -3,6 +3,7 @@ package dev.millrace.cluster.fold;
 import dev.millrace.cluster.coverage.BatchRef;
 import dev.millrace.cluster.coverage.LanePartial;
 import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.Headway;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.ticks.TickLink;
@@ -45,21 +46,29 @@ public final class FoldStage {
     private final TableSource tables;
     private final Budget budget;
     private final FoldLine line;
+    private final ShadowLine shadows;
     private final ForkFolds forks;
     private final WorkerDemand demand;
     private final Practice practice;
     private final int workerCount;
     private final List<FoldWorker> workers = new ArrayList<>();
 
-    public FoldStage(Environment environment, TickLink ticks, TableSource tables, Consumer<LanePartial> output) {
+    /** The output takes first runs, and the spares that it makes as one of the {@link Shadows} */
+    public FoldStage(
+            Environment environment,
+            TickLink ticks,
+            TableSource tables,
+            Headway headway,
+            Consumer<LanePartial> output) {
         this.environment = environment;
         this.tables = tables;
         view = ticks.view();
-        FoldContext node = new FoldContext(environment, ticks, tables);
+        FoldContext node = new FoldContext(environment, ticks, tables, headway);
         budget = Budget.ofFoundingShards(ticks, environment.clock(), environment.memory());
         line = new FoldLine(node, Scope.FOUNDING, budget, output);
+        shadows = new ShadowLine(node, budget, output);
         forks = new ForkFolds(node, output);
-        demand = new WorkerDemand(environment.clock());
+        demand = new WorkerDemand(environment.clock(), headway::hasSpareCpu);
         workerCount = Math.max(
                 1,
                 Math.min(
@@ -84,6 +93,13 @@ public final class FoldStage {
             done.run();
         });
         forks.offer(batches);
+    }
+
+    /** Folds other nodes' batches of one tick as their shadow, if it has a worker and the CPU to spare. Returns the rows that it will. */
+    public long shadow(List<LoadedBatch> batches) {
+        return demand.workersFor(line.unfinishedWork()) < workers.size()
+                ? shadows.offer(batches, workers.get(workers.size() - 1))
+                : 0;
     }
 
     /**
@@ -168,6 +184,7 @@ public final class FoldStage {
         workers.forEach(FoldWorker::retire);
         workers.clear();
         line.restart();
+        shadows.forget();
         forks.onViewReplaced();
     }
 
@@ -177,10 +194,14 @@ public final class FoldStage {
         startJobs();
         long closedThrough = line.closedThrough();
         for (FoldWorker worker : workers) {
-            if (worker.hasPartialsEndingBy(closedThrough)) {
+            if (worker.hasPartialsDueBy(closedThrough) && !shadows.has(worker)) {
                 start(null, worker);
             }
         }
+        shadows.run(rows -> {
+            practice.onFolded(workerCount - 1, rows);
+            run();
+        });
     }
 
     /** The CPU time that folding has lately taken. */
@@ -195,6 +216,9 @@ public final class FoldStage {
         prepare();
         List<FoldWorker> needed =
                 workers.subList(0, Math.min(workers.size(), demand.workersFor(line.unfinishedWork())));
+        if (needed.size() == workers.size()) {
+            shadows.giveBack();
+        }
         for (FoldWorker worker : workers) {
             FoldJob job = worker.taskCount() == 0 ? line.queue.takeNext(needed.contains(worker)) : null;
             if (job != null) {

@@ -43,6 +43,18 @@ final class FoldTask {
             long sendAtBytes,
             long keyPartBytes) {}
 
+    /** When live partials are sent, besides at their epochs' ends and when they are full. */
+    enum Sending {
+        /** At no other time, since the cores have no time for more partials. */
+        SPARING,
+        /** When they hold much work, and the bulk of a large one just before the end. */
+        EARLY,
+        /** The same, but the bulk of a whole second goes where the tail begins that {@link Shadows} fold too. */
+        SHADOWED,
+        /** At no other time, and each entry node's apart. */
+        AS_SHADOW
+    }
+
     /** {@code growth} says how much larger the loads would have become by the batch's end. */
     record Outgrew(Overflow overflow, long acceptedAt, double growth, List<Bytes> keyBounds) {}
 
@@ -60,6 +72,8 @@ final class FoldTask {
 
     /** The time of the node's newest tick when the loop handed the task over. The batches are older if the node is behind. */
     long presentTime;
+
+    Sending sending = Sending.EARLY;
 
     private final List<Input> inputs;
     private final Consumer<LanePartial> output;
@@ -102,7 +116,7 @@ final class FoldTask {
                 end(bench, inputs.get(next));
             }
         }
-        finish(bench, partial -> orders.spare() || partial.epochEnd <= orders.closedThrough());
+        finish(bench, partial -> orders.spare() || partial.name.dueAt() <= orders.closedThrough());
         return true;
     }
 
@@ -118,11 +132,11 @@ final class FoldTask {
         return inputs.stream().mapToInt(input -> input.ref().batch().streamId());
     }
 
-    void forEachEpochEnd(LongConsumer action) {
+    void forEachDueTime(LongConsumer action) {
         for (Input input : inputs) {
             for (Lane lane : LANES) {
                 if (isFor(lane, input)) {
-                    action.accept(lane.epochEnd(input.ref().acceptedAt()));
+                    action.accept(nameOf(lane, input).dueAt());
                 }
             }
         }
@@ -145,8 +159,7 @@ final class FoldTask {
         sharesPartials = false;
         for (Lane lane : LANES) {
             if (isFor(lane, input)) {
-                OpenPartial partial =
-                        partialFor(bench, lane, lane.epochEnd(input.ref().acceptedAt()));
+                OpenPartial partial = partialFor(bench, nameOf(lane, input));
                 sharesPartials |= partial.fold.bytes() > 0;
                 into.add(partial);
             }
@@ -176,10 +189,26 @@ final class FoldTask {
 
     /** Once the epoch is over, results wait for the rest of it, and another partial would only add to the work. */
     private boolean goesEarly(Workbench bench, OpenPartial partial, Input input) {
-        long leftMs = partial.epochEnd - Math.max(presentTime, input.ref().acceptedAt() + 1);
-        return leftMs > 0
-                && ((next == inputs.size() && bench.takeTurnToGoAhead(partial, leftMs))
+        long leftMs = partial.name.dueAt() - Math.max(presentTime, input.ref().acceptedAt() + 1);
+        return (sending == Sending.EARLY || sending == Sending.SHADOWED)
+                && leftMs > 0
+                && ((next == inputs.size() && !hasTail(partial.lane) && bench.takeTurnToGoAhead(partial, leftMs))
                         || bench.isWorthSending(partial, leftMs));
+    }
+
+    private boolean hasTail(Lane lane) {
+        return sending == Sending.SHADOWED && lane == Lane.WHOLE_SECONDS;
+    }
+
+    private OpenPartial.Name nameOf(Lane lane, Input input) {
+        long acceptedAt = input.ref().acceptedAt();
+        long end = lane.epochEnd(acceptedAt);
+        long tailStart = Shadows.tailStart(acceptedAt);
+        return new OpenPartial.Name(
+                lane,
+                end,
+                hasTail(lane) && acceptedAt < tailStart ? tailStart : end,
+                sending == Sending.AS_SHADOW ? input.ref().entryNode() : OpenPartial.ANY_NODE);
     }
 
     /** A batch is blamed only for bytes that are its own, so one that shared its partials is first tried alone. */
@@ -223,7 +252,6 @@ final class FoldTask {
                         new Abandoned(lane, new long[] {skipped.ref().key()})));
     }
 
-    /** Those that end first go first, and of those the lanes with the shortest epochs, which are the quickest. */
     private void finish(Workbench bench, Predicate<OpenPartial> due) {
         List<OpenPartial> open = open(bench);
         for (int at = 0; at < open.size(); ) {
@@ -255,23 +283,18 @@ final class FoldTask {
         return orders.scope().includes(lane) && input.ref().batch().concerns(lane);
     }
 
-    private OpenPartial partialFor(Workbench bench, Lane lane, long epochEnd) {
+    private OpenPartial partialFor(Workbench bench, OpenPartial.Name name) {
         List<OpenPartial> open = open(bench);
         int place = 0;
         for (OpenPartial partial : open) {
-            if (partial.lane == lane && partial.epochEnd == epochEnd) {
+            if (partial.name.equals(name)) {
                 return partial;
             }
-            place += partial.epochEnd < epochEnd || (partial.epochEnd == epochEnd && partial.lane.compareTo(lane) < 0)
-                    ? 1
-                    : 0;
+            place += partial.name.goesBefore(name) ? 1 : 0;
         }
-        open.add(
-                place,
-                new OpenPartial(
-                        lane,
-                        epochEnd,
-                        bench.graph.open(lane, epochEnd, orders.scope().slices())));
+        MegaGraph.Fold fold =
+                bench.graph.open(name.lane(), name.epochEnd(), orders.scope().slices());
+        open.add(place, new OpenPartial(name, fold));
         return open.get(place);
     }
 

@@ -42,8 +42,8 @@ final class FoldWorker {
     private final LongSupplier cpuNanos;
     private final MemoryAccount.Share.Holding holding;
 
-    /** Of the live epochs that it may have partials of. */
-    private final LongSet openEnds = new LongOpenHashSet();
+    /** Of the live partials that it may have. */
+    private final LongSet dueTimes = new LongOpenHashSet();
 
     private final long workspaceBytes;
 
@@ -92,8 +92,8 @@ final class FoldWorker {
         apply(backlog.take(most));
     }
 
-    boolean hasPartialsEndingBy(long time) {
-        for (LongIterator ends = openEnds.iterator(); ends.hasNext(); ) {
+    boolean hasPartialsDueBy(long time) {
+        for (LongIterator ends = dueTimes.iterator(); ends.hasNext(); ) {
             if (ends.nextLong() <= time) {
                 return true;
             }
@@ -104,8 +104,8 @@ final class FoldWorker {
     /** Call before the task's first step. */
     void expect(FoldTask task) {
         if (!task.orders.spare()) {
-            task.forEachEpochEnd(openEnds::add);
-            openEnds.removeIf(end -> end <= task.orders.closedThrough());
+            task.forEachDueTime(dueTimes::add);
+            dueTimes.removeIf(end -> end <= task.orders.closedThrough());
         }
     }
 

@@ -11,6 +11,22 @@ import org.jspecify.annotations.Nullable;
 
 /** A partial in the making. It belongs to its worker's queue. */
 final class OpenPartial {
+    /**
+     * Which batches go together.
+     *
+     * @param dueAt it is finished once nothing more will come from before this, which is its epoch's end or earlier
+     * @param entryNode of all its batches, if it is a shadow's, and otherwise {@link #ANY_NODE}
+     */
+    record Name(Lane lane, long epochEnd, long dueAt, int entryNode) {
+        /** Those that are due first go first, and of those the lanes with the shortest epochs, which are the quickest. */
+        boolean goesBefore(Name other) {
+            return dueAt < other.dueAt || (dueAt == other.dueAt && lane.compareTo(other.lane) <= 0);
+        }
+    }
+
+    static final int ANY_NODE = -1;
+
+    final Name name;
     final Lane lane;
     final long epochEnd;
     final MegaGraph.Fold fold;
@@ -22,9 +38,10 @@ final class OpenPartial {
 
     long firstAcceptedAt = Long.MAX_VALUE;
 
-    OpenPartial(Lane lane, long epochEnd, MegaGraph.Fold fold) {
-        this.lane = lane;
-        this.epochEnd = epochEnd;
+    OpenPartial(Name name, MegaGraph.Fold fold) {
+        this.name = name;
+        lane = name.lane();
+        epochEnd = name.epochEnd();
         this.fold = fold;
     }
 

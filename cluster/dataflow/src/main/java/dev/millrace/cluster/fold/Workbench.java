@@ -45,7 +45,7 @@ final class Workbench {
 
     /** It is not, if it would grow by less than half before it goes anyway. */
     boolean isWorthSending(OpenPartial partial, long leftMs) {
-        long openForMs = partial.epochEnd - leftMs - partial.firstAcceptedAt;
+        long openForMs = partial.name.dueAt() - leftMs - partial.firstAcceptedAt;
         return partial.work >= MOST_UNSENT_WORK
                 && partial.work >= UNSENT_WORK_FOR_A_BYTE * usualBytes.getOrDefault(partial.lane, 0L)
                 && 2 * (leftMs - takesMs(partial)) >= openForMs;

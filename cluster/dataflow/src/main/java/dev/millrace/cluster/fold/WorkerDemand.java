@@ -2,10 +2,12 @@ package dev.millrace.cluster.fold;
 
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.FadingSum;
+import java.util.function.BooleanSupplier;
 
 /**
  * How many workers the load needs. Each that works makes partials of its own, which cost every replica a merge. So it goes
- * by CPU time: where jobs are slow because the cores are busy, more workers would only make them busier.
+ * by CPU time: where jobs are slow because the cores are busy, more workers would only make them busier. A backlog calls
+ * on more only while the cores have room.
  */
 final class WorkerDemand {
     private static final double SHARE_PER_FOLDER = 0.7;
@@ -16,6 +18,7 @@ final class WorkerDemand {
     private static final double FIRST_MS_PER_ROW = 100e-6;
 
     private final Clock clock;
+    private final BooleanSupplier hasSpareCpu;
     private final FadingSum offeredWork = new FadingSum(LOAD_MEMORY_MS);
     private final FadingSum doneWork = new FadingSum(LOAD_MEMORY_MS);
     private final FadingSum spentCpuMs = new FadingSum(LOAD_MEMORY_MS);
@@ -27,7 +30,8 @@ final class WorkerDemand {
      */
     private int joinedCount;
 
-    WorkerDemand(Clock clock) {
+    WorkerDemand(Clock clock, BooleanSupplier hasSpareCpu) {
+        this.hasSpareCpu = hasSpareCpu;
         this.clock = clock;
     }
 
@@ -49,7 +53,8 @@ final class WorkerDemand {
 
     int workersFor(long unfinishedWork) {
         double share = offeredWork.perMsAt(clock.steadyMs()) * cpuMsPerRow;
-        double others = Math.max(share / SHARE_PER_FOLDER, unfinishedWork * cpuMsPerRow / BACKLOG_PER_FOLDER_MS);
+        double backlogMs = hasSpareCpu.getAsBoolean() ? unfinishedWork * cpuMsPerRow : 0;
+        double others = Math.max(share / SHARE_PER_FOLDER, backlogMs / BACKLOG_PER_FOLDER_MS);
         int count = 1 + (int) Math.min(joinedCount, others);
         joinedCount = Math.min(joinedCount, count);
         return count;

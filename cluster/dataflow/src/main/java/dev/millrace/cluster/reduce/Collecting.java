@@ -5,10 +5,9 @@ import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
-import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -16,7 +15,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The reduced hands of one epoch that have come to a replica's node. */
+/** The reduced hands of one way and epoch that have come to a replica's node. */
 final class Collecting {
     /** A shard may have had no room for the first, or have begun again since. If it lacks the second too, it cannot use them. */
     private static final int MOST_JOINS = 2;
@@ -28,8 +27,8 @@ final class Collecting {
 
     private final Hand first;
 
-    /** By their origins, and then by index. Reducers differ in their origins only where a rerun has raced another run. */
-    private final Map<LongList, NavigableMap<Integer, LanePartial>> versions = new LinkedHashMap<>();
+    /** By index. */
+    private final NavigableMap<Integer, LanePartial> hands = new TreeMap<>();
 
     private final Map<Source, Inquiry> inquiries = new HashMap<>();
     private long heldBytes;
@@ -42,12 +41,10 @@ final class Collecting {
 
     /** Gives the whole partial if this hand completes it. */
     @Nullable
-    LanePartial add(Hand.ReducedHand reduced, boolean hasRoom, long nowMs) {
+    LanePartial add(Hand.HandReduced reduced, boolean hasRoom, long nowMs) {
         if (joinedAtMs != NOT_JOINED || joinsLeft == 0) {
             return null;
         }
-        NavigableMap<Integer, LanePartial> hands =
-                versions.computeIfAbsent(LongList.of(reduced.origins()), absent -> new TreeMap<>());
         if (hands.putIfAbsent(reduced.hand().index(), reduced.partial()) != null) {
             return null;
         }
@@ -56,12 +53,13 @@ final class Collecting {
             heldBytes += reduced.partial().byteCount();
             return null;
         }
-        versions.clear();
+        LanePartial whole = isComplete ? join(List.copyOf(hands.values())) : null;
+        hands.clear();
         inquiries.clear();
         heldBytes = 0;
         joinsLeft = isComplete ? joinsLeft - 1 : 0;
         joinedAtMs = isComplete ? nowMs : NOT_JOINED;
-        return isComplete ? join(List.copyOf(hands.values())) : null;
+        return whole;
     }
 
     boolean wasJoinedAfter(long ms) {
@@ -71,17 +69,14 @@ final class Collecting {
     /** For a shard that still lacks the epoch. Returns whether the hands are worth waiting for. */
     boolean resume() {
         joinedAtMs = NOT_JOINED;
-        return joinsLeft > 0 && versions.size() <= 1;
+        return joinsLeft > 0;
     }
 
-    /** Counting round from this index. There is one until they are joined. */
-    Hand firstAwaitedFrom(int start) {
-        return IntStream.range(start, start + first.count())
-                .map(index -> index % first.count())
-                .filter(index -> versions.values().stream().noneMatch(hands -> hands.containsKey(index)))
-                .mapToObj(index -> new Hand(first.lane(), first.epochEnd(), index, first.count()))
-                .findFirst()
-                .orElseThrow();
+    List<Hand> awaited() {
+        return IntStream.range(0, first.count())
+                .filter(index -> !hands.containsKey(index))
+                .mapToObj(first::withIndex)
+                .toList();
     }
 
     Inquiry inquiryOf(Hand hand, Member reducer) {
@@ -96,6 +91,9 @@ final class Collecting {
     /** Where a shard has just moved, reducers may differ in the partitions that they send. It speaks for those that all have, if any. */
     private static @Nullable LanePartial join(List<LanePartial> hands) {
         LanePartial named = hands.get(0);
+        if (hands.size() == 1) {
+            return named.pieces().isEmpty() ? null : named;
+        }
         List<LanePartial.Piece> pieces = new ArrayList<>();
         for (ShardId shard : named.shards()) {
             if (hands.stream().allMatch(hand -> hand.shards().contains(shard))) {
@@ -110,9 +108,12 @@ final class Collecting {
         }
         long mapChangedAt =
                 hands.stream().mapToLong(LanePartial::mapChangedAt).max().orElseThrow();
+        long[] lost = hands.stream()
+                .flatMapToLong(hand -> Arrays.stream(hand.lost()))
+                .distinct()
+                .toArray();
         return pieces.isEmpty()
                 ? null
-                : new LanePartial(
-                        named.lane(), named.epochEnd(), named.covered(), named.lost(), false, mapChangedAt, pieces);
+                : new LanePartial(named.lane(), named.epochEnd(), named.covered(), lost, false, mapChangedAt, pieces);
     }
 }

@@ -10,10 +10,9 @@ import dev.millrace.cluster.runtime.RollCall;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
-import dev.millrace.cluster.view.ReducerPlan;
+import dev.millrace.cluster.view.RoutePlan;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.Tick;
-import dev.millrace.engine.Lane;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
@@ -27,8 +26,8 @@ import org.jspecify.annotations.Nullable;
 /** On a replica's node, it joins each epoch's reduced hands into one partial for the shards, and finds out what holds up those that are overdue. */
 public final class Collector implements Ticks.Listener {
     /** How the batches that a shard lacks are to reach it. */
-    public enum Way {
-        /** The epoch has no reducers. */
+    public enum Path {
+        /** The shard has no reducers in the epoch. */
         DIRECT,
         THROUGH_REDUCERS,
         /** They will not deliver, so nothing that has been sent is worth waiting for. */
@@ -36,7 +35,7 @@ public final class Collector implements Ticks.Listener {
     }
 
     /** The batches to ask their folders for. */
-    public record Need(Way way, List<BatchRef> batches) {}
+    public record Need(Path path, List<BatchRef> batches) {}
 
     private final Messenger messenger;
     private final Ticks ticks;
@@ -55,7 +54,7 @@ public final class Collector implements Ticks.Listener {
         view = ticks.view();
         clock = environment.clock();
         room = new HandRoom(environment.memory());
-        messenger.on(Hand.ReducedHand.class, (from, reduced) -> take(reduced));
+        messenger.on(Hand.HandReduced.class, (from, reduced) -> take(reduced));
     }
 
     @Override
@@ -63,7 +62,7 @@ public final class Collector implements Ticks.Listener {
         if (!epochs.isEmpty() && Hand.areVoidedBy(tick)) {
             onViewReplaced();
         }
-        while (!epochs.isEmpty() && view.reducers().isOver(epochs.firstKey().epochEnd())) {
+        while (!epochs.isEmpty() && view.routes().isOver(epochs.firstKey().epochEnd())) {
             room.resize(room.bytes() - epochs.pollFirstEntry().getValue().heldBytes());
         }
     }
@@ -74,12 +73,12 @@ public final class Collector implements Ticks.Listener {
         room.resize(0);
     }
 
-    private void take(Hand.ReducedHand reduced) {
+    private void take(Hand.HandReduced reduced) {
         Hand hand = reduced.hand();
-        if (!view.reducers().isNear(hand.epochEnd())) {
+        if (!view.routes().isNear(hand.epochEnd())) {
             return;
         }
-        Collecting epoch = epochOf(hand.lane(), hand.epochEnd(), hand.count());
+        Collecting epoch = epochOf(hand);
         long bytesBefore = epoch.heldBytes();
         LanePartial whole = epoch.add(reduced, room.fits(reduced.partial().byteCount()), clock.steadyMs());
         room.resize(room.bytes() + epoch.heldBytes() - bytesBefore);
@@ -94,32 +93,42 @@ public final class Collector implements Ticks.Listener {
      * @param patienceMs how long a healthy node may take over an answer
      */
     public Need needOf(ShardId shard, long end, Epoch account, List<BatchRef> missing, long patienceMs) {
-        ReducerPlan plan = view.reducers().of(shard.lane(), end);
-        if (shard.isForked() || plan.handsOf(shard.lane()) == 0 || missing.isEmpty()) {
-            return new Need(Way.DIRECT, missing);
+        RoutePlan plan = view.routes().of(shard.lane(), end);
+        RoutePlan.Way way = missing.isEmpty() ? null : plan.wayOf(shard);
+        if (way == null) {
+            return new Need(Path.DIRECT, missing);
         }
-        Collecting epoch = epochOf(shard.lane(), end, plan.handsOf(shard.lane()));
+        Collecting epoch = epochOf(Hand.of(way, end, 0));
         if (epoch.wasJoinedAfter(clock.steadyMs() - patienceMs)) {
-            return new Need(Way.THROUGH_REDUCERS, List.of());
+            return new Need(Path.THROUGH_REDUCERS, List.of());
         }
         // The joined partial covers the whole epoch, so a shard that has any of it must get the rest another way.
-        BitSet lacking = account.isUntouched() && epoch.resume() ? lackedByReducers(epoch, plan, patienceMs) : null;
+        BitSet lacking =
+                account.isUntouched() && epoch.resume() ? lackedByReducers(epoch, plan, way, patienceMs) : null;
         if (lacking == null) {
-            return new Need(Way.AROUND_REDUCERS, missing);
+            return new Need(Path.AROUND_REDUCERS, missing);
         }
-        return new Need(Way.THROUGH_REDUCERS, among(missing, account.batchesAt(lacking)));
+        return new Need(Path.THROUGH_REDUCERS, among(missing, account.batchesAt(lacking)));
     }
 
-    /**
-     * What the better reducer of one awaited hand lacks, or null if that will come from neither. A folder that is late is late for every
-     * hand, so asking them all would only slow them. What concerns one hand shows once the others have come.
-     */
-    private @Nullable BitSet lackedByReducers(Collecting epoch, ReducerPlan plan, long patienceMs) {
-        Member self = ticks.self();
-        Hand hand = epoch.firstAwaitedFrom(self == null ? 0 : self.id());
+    /** What the awaited hands lack between them, or null if one of them will not come. */
+    private @Nullable BitSet lackedByReducers(Collecting epoch, RoutePlan plan, RoutePlan.Way way, long patienceMs) {
+        BitSet all = new BitSet();
+        for (Hand hand : epoch.awaited()) {
+            BitSet lacking = lackedFor(hand, epoch, plan.addressesOf(way, hand.index(), view), patienceMs);
+            if (lacking == null) {
+                return null;
+            }
+            all.or(lacking);
+        }
+        return all;
+    }
+
+    /** What the better of its reducers lacks, or null if it will come from neither. */
+    private @Nullable BitSet lackedFor(Hand hand, Collecting epoch, List<String> reducers, long patienceMs) {
         boolean mayCome = false;
         BitSet least = null;
-        for (String address : plan.addressesOf(hand.index(), view)) {
+        for (String address : reducers) {
             Inquiry inquiry = epoch.inquiryOf(hand, Objects.requireNonNull(view.member(address)));
             inquiry.askIfDue(messenger, clock, patienceMs, view.time(), this::ownPartitions);
             if (!inquiry.isUnable() && !(inquiry.isAwaited() && rollCall.isSilent(address, 2 * patienceMs))) {
@@ -149,7 +158,7 @@ public final class Collector implements Ticks.Listener {
                 .toList();
     }
 
-    private Collecting epochOf(Lane lane, long end, int hands) {
-        return epochs.computeIfAbsent(new Hand(lane, end, 0, hands), Collecting::new);
+    private Collecting epochOf(Hand hand) {
+        return epochs.computeIfAbsent(hand.withIndex(0), Collecting::new);
     }
 }

@@ -32,7 +32,7 @@ final class Inquiry {
         askAtMs = AWAITED;
         messenger.ask(
                 address,
-                new Hand.AskReducer(hand, time, state == Hand.State.SENT ? partitions.get() : List.of()),
+                new Hand.AskAboutHand(hand, time, state == Hand.State.SENT ? partitions.get() : List.of()),
                 Hand.Progress.class,
                 ANSWER_WITHIN_MS,
                 progress -> {

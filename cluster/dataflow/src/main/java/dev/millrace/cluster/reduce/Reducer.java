@@ -7,17 +7,14 @@ import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.runtime.Work;
-import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.ticks.TickLink;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
-import dev.millrace.cluster.view.ReducerPlan;
+import dev.millrace.cluster.view.RoutePlan;
 import dev.millrace.cluster.view.Tick;
 import dev.millrace.engine.Lane;
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -33,8 +30,13 @@ public final class Reducer implements Ticks.Listener {
     private final ShardMail mail;
     private final Clock clock;
     private final HandRoom room;
-    private final Map<Lane, WorkQueue> queues = new EnumMap<>(Lane.class);
+    private final Benches benches;
     private final NavigableMap<Hand, Reduction> reductions = new TreeMap<>(Hand.OLDEST_FIRST);
+
+    /** Hands that have gone out are kept only in case a replica has missed them. */
+    private final NavigableMap<Hand, LanePartial> sent = new TreeMap<>(Hand.OLDEST_FIRST);
+
+    private long sentBytes;
 
     /** Of the tick before, if this node heard it. */
     private long previousTime = Long.MAX_VALUE;
@@ -48,10 +50,10 @@ public final class Reducer implements Ticks.Listener {
         view = ticks.view();
         clock = environment.clock();
         room = new HandRoom(environment.memory());
-        ReducerPlan.LANES.forEach(lane -> queues.put(lane, environment.newCpuQueue()));
-        messenger.on(Hand.DealtHand.class, (from, dealt) -> take(dealt.hand(), dealt.partial()));
+        benches = new Benches(environment);
+        messenger.on(Hand.HandToReduce.class, (from, dealt) -> take(dealt.hand(), dealt.partial()));
         messenger.answer(
-                Hand.AskReducer.class, Hand.Progress.class, (from, ask, reply) -> reply.accept(answer(from, ask)));
+                Hand.AskAboutHand.class, Hand.Progress.class, (from, ask, reply) -> reply.accept(answer(from, ask)));
     }
 
     public long batchesTaken() {
@@ -63,11 +65,18 @@ public final class Reducer implements Ticks.Listener {
         if (Hand.areVoidedBy(tick)) {
             onViewReplaced();
         }
-        ReducerPlan.LANES.forEach(lane -> read(tick, lane));
+        Member self = ticks.self();
+        if (self != null) {
+            Lane.ORDINARY.forEach(lane -> follow(lane, lane.epochEnd(tick.acceptedAt()), self));
+        }
         previousTime = tick.time();
-        if (!reductions.isEmpty()) {
+        if (!reductions.isEmpty() || !sent.isEmpty()) {
+            expectBatchesOf(tick);
             reductions.entrySet().removeIf(entry -> !isOfUse(entry.getKey(), entry.getValue()));
-            reductions.forEach(this::advance);
+            new TreeMap<>(reductions).forEach(this::advance);
+            while (!sent.isEmpty() && view.routes().isOver(sent.firstKey().epochEnd())) {
+                sentBytes -= sent.pollFirstEntry().getValue().byteCount();
+            }
             recount();
         }
     }
@@ -76,27 +85,33 @@ public final class Reducer implements Ticks.Listener {
     public void onViewReplaced() {
         previousTime = Long.MAX_VALUE;
         reductions.clear();
-        recount();
+        forgetSent();
     }
 
-    private void read(Tick tick, Lane lane) {
-        long end = lane.epochEnd(tick.acceptedAt());
-        ReducerPlan plan = view.reducers().of(lane, end);
-        Member self = ticks.self();
-        for (int index = 0; index < plan.handsOf(lane); index++) {
-            if (previousTime <= lane.epochStart(end - 1)
-                    && self != null
-                    && plan.reducersOf(index).contains(self.id())) {
-                reductions
-                        .computeIfAbsent(new Hand(lane, end, index, plan.handsOf(lane)), Reduction::new)
-                        .follow();
-                ticks.hurry();
+    /** Takes up this node's hands of the epoch, if the tick is its first. */
+    private void follow(Lane lane, long end, Member self) {
+        RoutePlan plan = view.routes().of(lane, end);
+        if (previousTime > lane.epochStart(end - 1) || !plan.memberIds().contains(self.id())) {
+            return;
+        }
+        for (RoutePlan.Way way : plan.waysOf(lane)) {
+            for (int index = 0; index < way.hands(); index++) {
+                if (plan.reducersOf(way, index).contains(self.id())) {
+                    reductions
+                            .computeIfAbsent(Hand.of(way, end, index), Reduction::new)
+                            .follow();
+                    ticks.hurry();
+                }
             }
         }
+    }
+
+    private void expectBatchesOf(Tick tick) {
+        List<BatchRef> batches = BatchRef.allOf(tick);
         reductions.forEach((hand, reduction) -> {
-            if (hand.lane() == lane && hand.epochEnd() == end) {
-                BatchRef.allOf(tick).stream()
-                        .filter(ref -> ref.batch().concerns(lane))
+            if (hand.epochEnd() == hand.lane().epochEnd(tick.acceptedAt())) {
+                batches.stream()
+                        .filter(ref -> ref.batch().concerns(hand.lane()))
                         .forEach(reduction::expect);
             }
         });
@@ -104,13 +119,19 @@ public final class Reducer implements Ticks.Listener {
 
     /** A partial may come before its epoch's first tick does. */
     private boolean isOfUse(Hand hand, Reduction reduction) {
-        return view.reducers().isNear(hand.epochEnd())
+        return view.routes().isNear(hand.epochEnd())
+                && !reduction.isNeedlessAt(view.time())
                 && (reduction.isFollowed() || view.time() <= hand.lane().epochStart(hand.epochEnd() - 1));
     }
 
+    /** A node that has only just been chosen may be getting its ticks a few at a time, and not know yet. */
     private void take(Hand hand, LanePartial partial) {
+        if (sent.containsKey(hand)) {
+            return;
+        }
+        ticks.hurry();
         Reduction reduction = reductions.computeIfAbsent(hand, Reduction::new);
-        if (isOfUse(hand, reduction) && makeRoom(partial.byteCount(), reduction)) {
+        if (isOfUse(hand, reduction) && makeRoom(partial.byteCount())) {
             batchesTaken += partial.covered().length;
             reduction.offer(partial);
             advance(hand, reduction);
@@ -120,62 +141,72 @@ public final class Reducer implements Ticks.Listener {
         recount();
     }
 
-    /** A hand that has gone out is kept only in case a replica has missed it. */
-    private boolean makeRoom(long bytes, Reduction wanting) {
+    private boolean makeRoom(long bytes) {
         if (!room.fits(bytes)) {
-            reductions.values().removeIf(other -> other != wanting && other.result() != null);
-            recount();
+            forgetSent();
         }
         return room.fits(bytes);
     }
 
+    private void forgetSent() {
+        sent.clear();
+        sentBytes = 0;
+        recount();
+    }
+
+    /** Alerts are only laid end to end. */
     private void advance(Hand hand, Reduction reduction) {
         List<Hand.Contents> contents = reduction.takeMerge(view.time());
         if (contents.isEmpty()) {
             return;
         }
-        Objects.requireNonNull(queues.get(hand.lane())).submit(() -> merge(hand.lane(), contents), merged -> {
+        long parsedBytes = hand.lane().hasWindows() ? bytesIn(contents) : 0;
+        benches.run(parsedBytes, () -> merge(hand.lane(), contents), merged -> {
             if (reductions.get(hand) == reduction) {
                 reduction.onMerged(merged);
-                Hand.ReducedHand result = reduction.result();
-                if (result != null) {
-                    mail.send(result.partial(), theirs -> new Hand.ReducedHand(hand, result.origins(), theirs));
+                LanePartial result = reduction.result();
+                if (result == null) {
+                    advance(hand, reduction);
+                } else {
+                    mail.send(result, theirs -> new Hand.HandReduced(hand, theirs));
+                    reductions.remove(hand);
+                    sent.put(hand, result);
+                    sentBytes += result.byteCount();
                 }
-                advance(hand, reduction);
                 recount();
             }
         });
     }
 
+    private static long bytesIn(List<Hand.Contents> contents) {
+        return contents.stream().mapToLong(Hand.Contents::byteCount).sum();
+    }
+
     private Hand.Contents merge(Lane lane, List<Hand.Contents> contents) {
         Hand.Contents merged = Hand.Contents.merge(lane, contents);
-        clock.count(
-                Work.MERGED_BYTE,
-                contents.stream().mapToLong(Hand.Contents::byteCount).sum());
+        clock.count(Work.MERGED_BYTE, bytesIn(contents));
         clock.count(Work.FINISHED_BYTE, merged.byteCount());
         return merged;
     }
 
-    private Hand.Progress answer(String asker, Hand.AskReducer ask) {
+    private Hand.Progress answer(String asker, Hand.AskAboutHand ask) {
         Hand hand = ask.hand();
-        Reduction reduction = Objects.requireNonNullElseGet(reductions.get(hand), () -> new Reduction(hand));
-        Hand.ReducedHand result = reduction.result();
+        LanePartial result = sent.get(hand);
         if (result == null) {
+            Reduction reduction = Objects.requireNonNullElseGet(reductions.get(hand), () -> new Reduction(hand));
             boolean isAble = isOfUse(hand, reduction) && view.time() >= ask.time() - MOST_LAG_MS;
             return new Hand.Progress(
                     isAble ? Hand.State.WORKING : Hand.State.UNABLE,
                     reduction.lacking().toLongArray());
         }
         if (!ask.resent().isEmpty()) {
-            messenger.send(
-                    asker,
-                    new Hand.ReducedHand(
-                            hand, result.origins(), result.partial().only(ask.resent()::contains)));
+            messenger.send(asker, new Hand.HandReduced(hand, result.only(ask.resent()::contains)));
         }
         return new Hand.Progress(Hand.State.SENT, new long[0]);
     }
 
     private void recount() {
-        room.resize(reductions.values().stream().mapToLong(Reduction::heldBytes).sum());
+        room.resize(sentBytes
+                + reductions.values().stream().mapToLong(Reduction::heldBytes).sum());
     }
 }

@@ -3,7 +3,6 @@ package dev.millrace.cluster.reduce;
 import dev.millrace.cluster.coverage.BatchRef;
 import dev.millrace.cluster.coverage.Epoch;
 import dev.millrace.cluster.coverage.LanePartial;
-import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.records.wire.Codec;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -55,6 +54,11 @@ final class Reduction {
         }
     }
 
+    /** Whether its epoch has ended with no batch, so that no shard waits for it. */
+    boolean isNeedlessAt(long time) {
+        return hand.epochEnd() <= time && epoch.expected().isEmpty();
+    }
+
     /** What is to be merged now that the ticks have reached this time. Unless that is nothing, {@link #onMerged} must follow. */
     List<Hand.Contents> takeMerge(long time) {
         if (isMerging || isCovered || !isFollowed || epoch.expected().isEmpty()) {
@@ -79,30 +83,29 @@ final class Reduction {
     }
 
     /** Null until all of the epoch has been merged. */
-    Hand.@Nullable ReducedHand result() {
+    @Nullable
+    LanePartial result() {
         if (!isCovered || isMerging) {
             return null;
         }
         Hand.Contents all = taken.get(0);
-        List<LanePartial.Piece> pieces = IntStream.range(0, ClusterView.PARTITIONS)
-                .mapToObj(partition ->
-                        new LanePartial.Piece(partition, all.pieces().get(partition)))
+        int[] partitions = hand.partitions();
+        List<LanePartial.Piece> pieces = IntStream.range(0, partitions.length)
+                .mapToObj(
+                        at -> new LanePartial.Piece(partitions[at], all.pieces().get(at)))
                 .toList();
-        return new Hand.ReducedHand(
-                hand,
-                all.origins(),
-                new LanePartial(
-                        hand.lane(),
-                        hand.epochEnd(),
-                        named(epoch.expected()),
-                        named(epoch.lost()),
-                        false,
-                        mapChangedAt,
-                        pieces));
+        return new LanePartial(
+                hand.lane(),
+                hand.epochEnd(),
+                hand.index() == 0 ? keysOf(epoch.expected()) : new long[0],
+                keysOf(epoch.lost()),
+                false,
+                mapChangedAt,
+                pieces);
     }
 
-    private long[] named(List<BatchRef> batches) {
-        return hand.index() == 0 ? batches.stream().mapToLong(BatchRef::key).toArray() : new long[0];
+    private static long[] keysOf(List<BatchRef> batches) {
+        return batches.stream().mapToLong(BatchRef::key).toArray();
     }
 
     BitSet lacking() {

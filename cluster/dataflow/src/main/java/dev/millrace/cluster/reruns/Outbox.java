@@ -1,7 +1,6 @@
 package dev.millrace.cluster.reruns;
 
 import dev.millrace.cluster.coverage.LanePartial;
-import dev.millrace.cluster.fold.Combiner;
 import dev.millrace.cluster.fold.ShardMail;
 import dev.millrace.cluster.reduce.Dealing;
 import dev.millrace.cluster.runtime.Environment;
@@ -24,10 +23,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Every partial leaves the node by this. It keeps reruns for a moment, for others who ask. It keeps the first runs that go through
- * reducers or combiners too, so that a slow or lost one of those costs a second sending, and not a second fold of everything.
+ * reducers too, so that a slow or lost one of those costs a second sending, and not a second fold of everything.
  */
 public final class Outbox {
-    /** In place of an address: all the reducers of the partial's epoch. */
+    /** In place of an address: the route that the plan of the partial's epoch gives it. */
     static final String REDUCERS = "";
 
     static final Set<Integer> FOUNDING_PARTITIONS =
@@ -55,10 +54,6 @@ public final class Outbox {
         /** Null if there was no room to keep it. */
         final @Nullable LanePartial partial;
 
-        /** Drawn when it is first dealt. */
-        @Nullable
-        Long origin;
-
         Kept(LanePartial finished, boolean hasRoom) {
             covered = finished.covered();
             isFirstRun = !finished.spare();
@@ -74,27 +69,29 @@ public final class Outbox {
 
     private final Environment environment;
     private final ShardMail mail;
-    private final Combiner combiner;
     private final Dealing dealing;
     private final MemoryAccount.Share memory;
     private final Map<Item, Kept> kept = new HashMap<>();
 
-    public Outbox(Environment environment, ShardMail mail, Combiner combiner, Dealing dealing) {
+    public Outbox(Environment environment, ShardMail mail, Dealing dealing) {
         this.environment = environment;
         this.mail = mail;
-        this.combiner = combiner;
         this.dealing = dealing;
         memory = environment.memory().share(MemoryUse.FOLDS);
     }
 
-    /** Takes a partial of this node's own live batches. */
-    public void sendFirstRun(LanePartial partial) {
-        dealing.sizes().add(partial);
-        boolean isDealt = dealing.takes(partial);
-        if (isDealt || combiner.send(partial)) {
+    /** Takes a partial of live batches. A shadow's is a spare, which nobody will ask for. */
+    public void sendLive(LanePartial partial) {
+        if (partial.spare()) {
+            dealing.send(partial, () -> {});
+            return;
+        }
+        dealing.measure(partial);
+        if (dealing.hasReducersFor(partial)) {
             boolean hasRoom = memory.usedBytes() + partial.byteCount() < memory.limitBytes() / 4;
-            Map<String, Set<Integer>> askers = isDealt ? Map.of(REDUCERS, FOUNDING_PARTITIONS) : Map.of();
-            send(Rerun.servedAs(partial.shards().get(0)), partial, askers, hasRoom);
+            send(Rerun.servedAs(partial.shards().get(0)), partial, Map.of(REDUCERS, FOUNDING_PARTITIONS), hasRoom);
+        } else {
+            dealing.send(partial, () -> {});
         }
     }
 
@@ -158,19 +155,14 @@ public final class Outbox {
             postToReducers(record, partial);
         }
         // As a spare, a first run does not shut out a larger partial that has it too, and is only late.
-        mail.sendTo(nodes, partial.asSpare().only(partitions::contains));
+        if (!nodes.isEmpty()) {
+            mail.sendTo(nodes, partial.asSpare().only(partitions::contains));
+        }
     }
 
     private void postToReducers(Kept record, LanePartial partial) {
-        if (!dealing.takes(partial)) {
-            mail.send(partial);
-            return;
-        }
-        if (record.origin == null) {
-            record.origin = environment.random().nextLong();
-        }
         record.noteSent(REDUCERS, FOUNDING_PARTITIONS, Long.MAX_VALUE);
-        dealing.send(partial, record.origin, () -> record.noteSent(REDUCERS, FOUNDING_PARTITIONS, nowMs()));
+        dealing.send(partial, () -> record.noteSent(REDUCERS, FOUNDING_PARTITIONS, nowMs()));
     }
 
     private long nowMs() {

@@ -164,14 +164,14 @@ public final class RerunRequests {
      */
     boolean want(ShardId shard, long end, Epoch epoch, List<BatchRef> missing) {
         Collector.Need need = collector.needOf(shard, end, epoch, missing, patienceMs());
-        boolean forReducers = need.way() == Collector.Way.THROUGH_REDUCERS;
+        boolean forReducers = need.path() == Collector.Path.THROUGH_REDUCERS;
         boolean gone = false;
         for (List<BatchRef> group : groups(need.batches())) {
             Chase chase = chases.computeIfAbsent(
                     new Wanted(Rerun.servedAs(shard), group.get(0).key(), forReducers), absent -> {
                         Chase begun = new Chase();
                         begun.turnBeganMs = clock.steadyMs();
-                        begun.insists = need.way() == Collector.Way.AROUND_REDUCERS || view.time() - end > turnMs();
+                        begun.insists = need.path() == Collector.Path.AROUND_REDUCERS || view.time() - end > turnMs();
                         begun.isBacklog = shard.isForked() && begun.insists;
                         return begun;
                     });
@@ -304,7 +304,7 @@ public final class RerunRequests {
                 });
     }
 
-    /** An idle node's partial may still be with a combiner, so it is given one more deadline. */
+    /** An idle node's partial may still be on its way, so it is given one more deadline. */
     private void onStatus(Chase chase, Rerun rerun, Rerun.Status status, long askedAtMs) {
         chase.gone = status == Rerun.Status.GONE;
         if (chase.awaitedSinceMs == askedAtMs) {

@@ -3,6 +3,7 @@ package dev.millrace.cluster.routing;
 import dev.millrace.cluster.coverage.BatchRef;
 import dev.millrace.cluster.fold.FoldStage;
 import dev.millrace.cluster.fold.LoadedBatch;
+import dev.millrace.cluster.fold.Shadows;
 import dev.millrace.cluster.log.batches.BatchSource;
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.StageDelay;
@@ -10,12 +11,13 @@ import dev.millrace.cluster.ticks.StepCounts;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Tick;
+import dev.millrace.records.wire.Bytes;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Folds the batches that entered here, as ticks take them in. No records move after their tick. */
+/** Folds the batches that entered here, as ticks take them in, and those that this node is the shadow of. No records move after their tick. */
 public final class OwnBatches implements Ticks.Listener {
     /** A tick's batches are cut into jobs of about this size, so that several threads can share them. */
     private static final int ROWS_IN_JOB = 32_000;
@@ -32,6 +34,7 @@ public final class OwnBatches implements Ticks.Listener {
     private final StageDelay delay;
     private final Long2ObjectMap<Round> roundsByAcceptedAt = new Long2ObjectOpenHashMap<>();
     private long rowsFolded;
+    private long rowsShadowed;
 
     public OwnBatches(Clock clock, Ticks ticks, BatchSource source, FoldStage stage) {
         this.ticks = ticks;
@@ -45,10 +48,14 @@ public final class OwnBatches implements Ticks.Listener {
         stage.learn(tick);
         Member self = ticks.self();
         if (self != null && !tick.batches().isEmpty()) {
-            List<BatchRef> entered = BatchRef.allOf(tick).stream()
+            List<BatchRef> all = BatchRef.allOf(tick);
+            List<BatchRef> entered = all.stream()
                     .filter(ref -> ref.batch().id().incarnation() == self.incarnation())
                     .toList();
             BatchRef.inRunsOf(ROWS_IN_JOB, entered).forEach(run -> fold(run, tick));
+            if (ticks.view().routes().newest().hasShadows()) {
+                shadow(all, self);
+            }
         }
         stage.run();
     }
@@ -60,6 +67,10 @@ public final class OwnBatches implements Ticks.Listener {
 
     public StepCounts counts() {
         return new StepCounts("fold", rowsFolded, 0, 0);
+    }
+
+    public StepCounts shadowCounts() {
+        return new StepCounts("shadow", 0, 0, rowsShadowed);
     }
 
     double cpuMsPerRow() {
@@ -77,6 +88,21 @@ public final class OwnBatches implements Ticks.Listener {
             task.run();
         } else {
             round.waiting.add(task);
+        }
+    }
+
+    /** Only what is in memory is worth it. */
+    private void shadow(List<BatchRef> batches, Member self) {
+        List<LoadedBatch> held = new ArrayList<>(0);
+        for (BatchRef ref : batches) {
+            boolean isOurs = ref.entryNode() != self.id() && Shadows.shadowOf(ref) == self.id();
+            Bytes bytes = isOurs ? source.cached(ref.batch().id()) : null;
+            if (bytes != null) {
+                held.add(new LoadedBatch(ref, bytes));
+            }
+        }
+        if (!held.isEmpty()) {
+            rowsShadowed += stage.shadow(held);
         }
     }
 

@@ -55,6 +55,14 @@ class EpochTest {
     }
 
     @Test
+    void aSpareThatALaterFirstRunOverlapsHidesNothingThatIsLacking() {
+        epoch.offer(spare(partial("123")), 0);
+        epoch.offer(partial("1"), 0);
+
+        assertThat(epoch.lacking(batch -> true)).extracting(BatchRef::tickIndex).containsExactly(2L, 3L);
+    }
+
+    @Test
     void aPartialWaitsUntilItsTicksHaveBeenRead() {
         epoch.offer(partial("12"), 0);
 

@@ -40,6 +40,7 @@ class FoldTaskTest {
     private long queryCount;
     private long nextKey;
     private long presentTime;
+    private FoldTask.Sending sending = FoldTask.Sending.EARLY;
 
     @Test
     void livePartialsStayOpenUntilTheirEpochsEndAndAlertsGoFirst() {
@@ -82,6 +83,40 @@ class FoldTaskTest {
         presentTime = SECOND + 1000;
         foldMuchWork();
         assertThat(summary()).noneMatch(partial -> partial.startsWith("WHOLE"));
+    }
+
+    @Test
+    void norByOneWhoseCoresAreFull() {
+        sending = FoldTask.Sending.SPARING;
+        foldMuchWork();
+        assertThat(summary()).noneMatch(partial -> partial.startsWith("WHOLE"));
+    }
+
+    @Test
+    void aShadowedSecondIsCutWhereItsTailBeginsWhicheverTicksCome() {
+        sending = FoldTask.Sending.SHADOWED;
+        add("SELECT COUNT(*)" + WINDOWS);
+        run(false, SECOND + 6, batch(5, 10));
+        run(false, SECOND + 931, batch(899, 10), batch(900, 10), batch(930, 10));
+        run(false, SECOND + 1000, batch(999, 10));
+        assertThat(summary())
+                .filteredOn(partial -> partial.startsWith("WHOLE"))
+                .containsExactly("WHOLE_SECONDS [5, 899]", "WHOLE_SECONDS [900, 930, 999]");
+    }
+
+    @Test
+    void aShadowKeepsEachEntryNodesBatchesApart() {
+        sending = FoldTask.Sending.AS_SHADOW;
+        add("SELECT COUNT(*)" + WINDOWS);
+        run(false, SECOND + 1000, batch(910, 10), enteredAt(1, batch(920, 10)), batch(930, 10));
+        assertThat(summary())
+                .filteredOn(partial -> partial.startsWith("WHOLE"))
+                .containsExactly("WHOLE_SECONDS [910, 930]", "WHOLE_SECONDS [920]");
+    }
+
+    private static FoldTask.Input enteredAt(int node, FoldTask.Input input) {
+        input.ref().batch().holders()[0] = node;
+        return input;
     }
 
     private void foldMuchWork() {
@@ -158,6 +193,7 @@ class FoldTaskTest {
                 new FoldTask.Orders(Scope.FOUNDING, spare, closedThrough, 0, limits, LIMIT / 2, 0),
                 sent::add);
         task.presentTime = presentTime;
+        task.sending = sending;
         for (boolean done = false; !done; ) {
             done = task.advance(bench, 1);
         }

@@ -14,21 +14,21 @@ import org.junit.jupiter.api.Test;
 class CollectingTest {
     private static final Lane LANE = Lane.WHOLE_SECONDS;
     private static final long END = 1000;
+    private static final Hand FIRST = new Hand(LANE, END, 0b111000, 0, 2);
     private static final long FIRST_RUN = 11;
     private static final long RERUN = 22;
 
-    private final Collecting epoch = new Collecting(new Hand(LANE, END, 0, 2));
+    private final Collecting epoch = new Collecting(FIRST);
 
     @Test
-    void handsFromDifferentRunsOfTheSameBatchAreNeverJoined() {
+    void theFirstCopyOfEachHandIsJoinedWhicheverRunItIsFrom() {
         assertThat(add(0, FIRST_RUN, true, 3)).isNull();
+        assertThat(add(0, RERUN, true, 3)).isNull();
         assertThat(epoch.resume()).isTrue();
-        assertThat(add(1, RERUN, true, 3)).isNull();
-        assertThat(epoch.resume()).isFalse();
 
-        LanePartial whole = add(1, FIRST_RUN, true, 3);
+        LanePartial whole = add(1, RERUN, true, 3);
         assertThat(whole.covered()).containsExactly(7);
-        assertThat(whole.pieceOf(3).toArray()).containsExactly(0, (int) FIRST_RUN, 1, (int) FIRST_RUN);
+        assertThat(whole.pieceOf(3).toArray()).containsExactly(0, (int) FIRST_RUN, 1, (int) RERUN);
         assertThat(epoch.heldBytes()).isZero();
     }
 
@@ -36,8 +36,7 @@ class CollectingTest {
     void aSecondCopyOfAHandStandsInForNoOther() {
         assertThat(add(0, FIRST_RUN, true, 3)).isNull();
         assertThat(add(0, FIRST_RUN, true, 3)).isNull();
-        assertThat(List.of(0, 1))
-                .allMatch(start -> epoch.firstAwaitedFrom(start).index() == 1);
+        assertThat(epoch.awaited()).containsExactly(FIRST.withIndex(1));
     }
 
     @Test
@@ -53,13 +52,13 @@ class CollectingTest {
         assertThat(epoch.resume()).isFalse();
     }
 
-    private @Nullable LanePartial add(int index, long origin, boolean hasRoom, int... partitions) {
+    private @Nullable LanePartial add(int index, long run, boolean hasRoom, int... partitions) {
         List<LanePartial.Piece> pieces = Arrays.stream(partitions)
                 .mapToObj(partition ->
-                        new LanePartial.Piece(partition, Bytes.of(new byte[] {(byte) index, (byte) origin})))
+                        new LanePartial.Piece(partition, Bytes.of(new byte[] {(byte) index, (byte) run})))
                 .toList();
         long[] covered = index == 0 ? new long[] {7} : new long[0];
         LanePartial partial = new LanePartial(LANE, END, covered, new long[0], false, 0, pieces);
-        return epoch.add(new Hand.ReducedHand(new Hand(LANE, END, index, 2), new long[] {origin}, partial), hasRoom, 0);
+        return epoch.add(new Hand.HandReduced(FIRST.withIndex(index), partial), hasRoom, 0);
     }
 }

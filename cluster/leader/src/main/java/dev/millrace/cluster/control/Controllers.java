@@ -10,6 +10,7 @@ import dev.millrace.cluster.sequencer.SequencerState;
 import dev.millrace.cluster.sequencer.commands.Decision;
 import dev.millrace.cluster.ticks.Envelope;
 import dev.millrace.cluster.ticks.NodeReport;
+import dev.millrace.cluster.ticks.PartialSizes;
 import dev.millrace.cluster.ticks.Vouch;
 import dev.millrace.cluster.ticks.WindowsClaim;
 import dev.millrace.cluster.view.Change;
@@ -74,6 +75,7 @@ public final class Controllers implements Control {
         statements = new StatementGate(view, reports, clock);
         reviewAtMs = clock.steadyMs();
         messenger.on(Starvation.ForksStarved.class, reports::add);
+        messenger.on(PartialSizes.class, reducers::add);
         messenger.on(LeadersReport.class, (from, own) -> {
             reports.add(own.report());
             progress.onLeadersReport(own.report());

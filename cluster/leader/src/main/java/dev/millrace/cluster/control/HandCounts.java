@@ -1,32 +1,42 @@
 package dev.millrace.cluster.control;
 
-import dev.millrace.cluster.ticks.NodeReport.EpochSize;
+import dev.millrace.cluster.ticks.PartialSizes;
 import dev.millrace.cluster.view.ClusterView;
-import dev.millrace.cluster.view.ReducerPlan;
+import dev.millrace.cluster.view.RoutePlan;
+import dev.millrace.cluster.view.RoutePlan.Way;
+import dev.millrace.cluster.view.ShardId;
 import dev.millrace.engine.Lane;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
- * Chooses how many hands each lane's epochs are dealt into. Each hand shortens the merge, and costs a message from every folder and to
- * every replica's node. So a lane gets as many as leave those messages large enough to be worth sending.
+ * Chooses which shards' partials go through reducers, and in how many hands. A reducer is one more hop and one more pair of hosts to wait
+ * for, so a shard has none unless its bytes or its messages would be too many. See journal/one-route-for-partials.md for the figures.
  */
 final class HandCounts {
-    /** With so many, reducers spare the replicas more messages than they add. See journal/reducers.md for these three. */
-    private static final int MANY_FOLDERS = 32;
+    /** About 10 ms of merging. */
+    private static final long HAND_BYTES = 1 << 20;
 
-    /** With fewer, they are worth their hop only where they cut the longest merge to this part. */
-    private static final int LEAST_GAIN = 3;
+    /** Where epochs are short, a hand may take a tenth of a core. */
+    private static final long HAND_BYTES_A_MS = 10 << 10;
 
-    /** And only if that merge could come to this much. */
-    private static final long LEAST_MERGED_BYTES = 2 << 20;
+    /** Dealing and the hop take as long as merging about so many hands. */
+    private static final int MOST_HANDS_MERGED_DIRECTLY = 4;
 
-    /** Merging this much costs about twice what sending it does. */
-    private static final long LEAST_MESSAGE_BYTES = 8 << 10;
+    /** Reducers must cut a shard's merge, or the number of messages, to this part. */
+    private static final int LEAST_GAIN = 2;
 
-    /** However small its partials, a lane has so many, since a storm's first epoch is dealt as the calm's were. */
-    private static final long LEAST_HANDS_A_SECOND = 8;
+    private static final int MOST_PARTIALS_A_SECOND = 300;
+
+    /** The pace of ticks changes too often for routes to follow it. */
+    private static final long USUAL_TICK_MS = 25;
+
+    /** With fewer, a stall of one is too rare to fold everything twice for. */
+    private static final int LEAST_FOLDERS_FOR_SHADOWS = 8;
 
     private static final int FOLDERS_PER_HAND = 2;
 
@@ -36,58 +46,163 @@ final class HandCounts {
     private static final int MOST_HANDS = 64;
     private static final long SHRINK_AFTER_MS = 10_000;
 
+    /** A plan without its members. */
+    record Layout(int seats, List<Way> ways, boolean hasShadows) {}
+
+    /** The counts that are of the whole plan. A lane stands for its bundles, and a shard for its hands. */
+    private enum Overall {
+        SEATS,
+        SHADOWS
+    }
+
     private final boolean dealsEverything;
-    private final long[] neededAt = new long[ReducerPlan.LANES.size()];
+
+    /** When each count was last needed in full. Never iterated. */
+    private final Map<Object, Long> neededAt = new HashMap<>();
+
+    private long ledSince;
+    private long time;
 
     HandCounts(boolean dealsEverything) {
         this.dealsEverything = dealsEverything;
     }
 
-    void keepAllAt(long time) {
-        Arrays.fill(neededAt, time);
+    void keepAllAt(long now) {
+        neededAt.clear();
+        ledSince = now;
     }
 
-    /**
-     * Hands are added at once, but only for half as many again, since new reducers are cold. They are taken away after a while.
-     *
-     * @param epochSizes of each node that folds. These, and the counts, are in the order of {@link ReducerPlan#LANES}
-     */
-    List<Integer> review(ReducerPlan current, List<List<EpochSize>> epochSizes, int nodes, long time) {
-        List<Integer> counts = new ArrayList<>();
-        for (int kept : current.handsByLane()) {
-            int lane = counts.size();
-            int needed = handsFor(
-                    ReducerPlan.LANES.get(lane),
-                    epochSizes.stream()
-                            .map(sizes -> sizes.get(lane))
-                            .filter(size -> size.bytes() > 0)
-                            .toList(),
-                    nodes);
-            boolean changes = 2 * needed > 3 * kept || time - neededAt[lane] >= SHRINK_AFTER_MS;
-            neededAt[lane] = changes || needed >= kept ? time : neededAt[lane];
-            counts.add(changes ? needed : kept);
+    /** @param sizes of each node that folds */
+    Layout review(RoutePlan current, List<PartialSizes> sizes, int nodes, long now) {
+        time = now;
+        List<Way> bundles = new ArrayList<>();
+        List<Way> dealt = new ArrayList<>();
+        for (Lane lane : Lane.ORDINARY) {
+            List<long[]> folders = sizes.stream()
+                    .flatMap(each -> each.lanes().stream())
+                    .filter(each -> each.lane() == lane)
+                    .map(PartialSizes.OfLane::bytes)
+                    .toList();
+            reviewLane(new Load(lane, folders, nodes), current, bundles, dealt);
         }
-        return List.copyOf(counts);
+        int forBundles =
+                bundles.stream().mapToInt(way -> way.seats().get(0) + 1).max().orElse(0);
+        int widest = dealt.stream().mapToInt(Way::hands).max().orElse(0);
+        int shared = Math.min(dealt.stream().mapToInt(Way::hands).sum(), affordable(sizes.size(), nodes));
+        int wanted = Math.min(forBundles + Math.max(widest, shared), nodes * 2 / 5);
+        int seats = bundles.isEmpty() && dealt.isEmpty()
+                ? 0
+                : Math.max(Math.max(forBundles, widest), settle(Overall.SEATS, current.seatCount(), wanted));
+        boolean wantsShadows = sizes.size() >= (dealsEverything ? 2 : LEAST_FOLDERS_FOR_SHADOWS);
+        List<Way> ways = new ArrayList<>(bundles);
+        ways.addAll(spread(dealt, Math.min(forBundles, seats - widest), seats));
+        return new Layout(
+                seats,
+                List.copyOf(ways),
+                settle(Overall.SHADOWS, current.hasShadows() ? 1 : 0, wantsShadows ? 1 : 0) > 0);
     }
 
-    private int handsFor(Lane lane, List<EpochSize> partials, int nodes) {
-        long folders = partials.size();
-        long affordable = Math.min(MOST_HANDS, Math.min(folders / FOLDERS_PER_HAND, nodes / NODES_PER_HAND));
-        if (dealsEverything) {
-            return folders == 0 ? 0 : (int) Math.max(2, affordable);
-        } else if (folders < MANY_FOLDERS && partials.stream().noneMatch(size -> gains(size, folders, affordable))) {
-            return 0;
+    /** A large shard gets a way of its own, with several hands. The others share a few <em>bundles</em> of one hand each, if need be. */
+    private void reviewLane(Load load, RoutePlan current, List<Way> bundles, List<Way> dealt) {
+        List<Integer> others = new ArrayList<>();
+        for (ShardId shard : ShardId.allOf(load.lane).toList()) {
+            Way way = current.wayOf(shard);
+            int hands =
+                    settle(shard, way == null || way.hands() == 1 ? 0 : way.hands(), load.handsFor(shard.partition()));
+            if (hands > 0) {
+                dealt.add(new Way(load.lane, List.of(shard.partition()), range(0, hands)));
+            } else {
+                others.add(shard.partition());
+            }
         }
-        long messages = folders + Math.min(nodes, ClusterView.PARTITIONS * ClusterView.COPIES);
-        long worthwhile = Math.max(
-                LEAST_HANDS_A_SECOND * lane.epochEnd(0) / 1000,
-                1 + partials.stream().mapToLong(EpochSize::bytes).sum() / (messages * LEAST_MESSAGE_BYTES));
-        return (int) Math.min(affordable, worthwhile);
+        int kept = (int) current.waysOf(load.lane).stream()
+                .filter(way -> way.hands() == 1)
+                .count();
+        int count = Math.min(others.size(), settle(load.lane, kept, load.bundlesFor(others)));
+        for (int bundle = 0; bundle < count; bundle++) {
+            List<Integer> partitions =
+                    others.subList(bundle * others.size() / count, (bundle + 1) * others.size() / count);
+            bundles.add(new Way(load.lane, List.copyOf(partitions), List.of(bundle)));
+        }
     }
 
-    /** It supposes that every folder makes such a partial, as they will if its keys turn hot. */
-    private static boolean gains(EpochSize size, long folders, long hands) {
-        return size.largestPieceBytes() * folders >= LEAST_MERGED_BYTES
-                && size.largestPieceBytes() * hands >= LEAST_GAIN * size.bytes();
+    /** The ways take the seats from the first on in turn, and go round. */
+    private static List<Way> spread(List<Way> ways, int first, int seats) {
+        List<Way> seated = new ArrayList<>();
+        int taken = 0;
+        for (Way way : ways) {
+            List<Integer> own = range(taken, taken + way.hands()).stream()
+                    .map(at -> first + at % (seats - first))
+                    .toList();
+            seated.add(new Way(way.lane(), way.partitions(), own));
+            taken += way.hands();
+        }
+        return seated;
+    }
+
+    /** A count rises at once, but only by half or more, since new reducers are cold. It falls after a while. */
+    private int settle(Object count, int kept, int needed) {
+        boolean changes = 2 * needed > 3 * kept || time - neededAt.getOrDefault(count, ledSince) >= SHRINK_AFTER_MS;
+        if (changes || needed >= kept) {
+            neededAt.put(count, time);
+        }
+        return changes ? needed : kept;
+    }
+
+    private static int affordable(int folders, int nodes) {
+        return Math.min(MOST_HANDS, Math.min(folders / FOLDERS_PER_HAND, nodes / NODES_PER_HAND));
+    }
+
+    private static List<Integer> range(int from, int to) {
+        return IntStream.range(from, to).boxed().toList();
+    }
+
+    /** What one epoch of a lane sends. */
+    private final class Load {
+        final Lane lane;
+        private final int folders;
+        private final int nodes;
+        private final long epochMs;
+        private final long handBytes;
+        private final long[] bytes = new long[ClusterView.PARTITIONS];
+        private final long[] largest = new long[ClusterView.PARTITIONS];
+
+        Load(Lane lane, List<long[]> bytesByFolder, int nodes) {
+            this.lane = lane;
+            this.nodes = nodes;
+            folders = bytesByFolder.size();
+            epochMs = lane.closesEveryTick() ? USUAL_TICK_MS : lane.epochEnd(0);
+            handBytes = Math.min(HAND_BYTES, HAND_BYTES_A_MS * epochMs);
+            for (long[] ofFolder : bytesByFolder) {
+                Arrays.setAll(bytes, partition -> bytes[partition] + ofFolder[partition]);
+                Arrays.setAll(largest, partition -> Math.max(largest[partition], ofFolder[partition]));
+            }
+        }
+
+        /** It supposes that every folder's piece is like the largest, as they will be if its keys turn hot. So reducers are in place before. */
+        int handsFor(int partition) {
+            long hot = largest[partition] * folders;
+            int affordable = affordable(folders, nodes);
+            if (!lane.hasWindows() || hot == 0) {
+                return 0;
+            } else if (dealsEverything) {
+                return Math.max(2, affordable);
+            }
+            long all = Arrays.stream(bytes).sum() - bytes[partition] + hot;
+            boolean gains = hot > MOST_HANDS_MERGED_DIRECTLY * handBytes && hot * affordable > LEAST_GAIN * all;
+            return gains ? (int) Math.min(affordable, 1 + hot / handBytes) : 0;
+        }
+
+        /** With a bundle for each shard there would be no fewer messages. */
+        int bundlesFor(List<Integer> partitions) {
+            long count = 1 + partitions.stream().mapToLong(each -> bytes[each]).sum() / handBytes;
+            if (dealsEverything) {
+                return folders == 0 ? 0 : 1;
+            }
+            long replicas = Math.min(nodes, ClusterView.PARTITIONS * ClusterView.COPIES);
+            boolean gains = folders * 1000L / epochMs > MOST_PARTIALS_A_SECOND
+                    && folders * replicas >= LEAST_GAIN * RoutePlan.COPIES * (count * folders + replicas);
+            return gains ? (int) count : 0;
+        }
     }
 }

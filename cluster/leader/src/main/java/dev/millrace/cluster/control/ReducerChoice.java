@@ -2,10 +2,11 @@ package dev.millrace.cluster.control;
 
 import dev.millrace.cluster.runtime.PeerHealth;
 import dev.millrace.cluster.ticks.NodeReport;
+import dev.millrace.cluster.ticks.PartialSizes;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
-import dev.millrace.cluster.view.ReducerPlan;
+import dev.millrace.cluster.view.RoutePlan;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.Topology;
 import dev.millrace.engine.Lane;
@@ -15,8 +16,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
@@ -31,15 +32,20 @@ final class ReducerChoice {
     /** Reports must have had time to show what the last choice did. */
     private static final long SETTLES_IN_MS = 2000;
 
+    private static final long SIZES_LAST_MS = 5 * PartialSizes.PERIOD_MS / 2;
+
     /** Each duty that results wait for at an epoch's end weighs as much as this much backlog. */
     private static final long DUTY_MS = 10;
 
     /** A home takes the storm, and finishes and deals its own partial just when a hand is to be merged. */
     private static final int DUTIES_OF_A_HOME = 2;
 
+    private record Told(PartialSizes sizes, long atTime) {}
+
     private final ClusterView view;
     private final Reports reports;
     private final HandCounts counts;
+    private final Map<String, Told> toldByFolder = new TreeMap<>();
     private long chosenAt;
 
     ReducerChoice(ClusterView view, Reports reports, boolean dealsEverything) {
@@ -52,54 +58,62 @@ final class ReducerChoice {
         counts.keepAllAt(view.time());
     }
 
+    void add(String folder, PartialSizes sizes) {
+        toldByFolder.put(folder, new Told(sizes, view.time()));
+    }
+
     /** Call a few times a second, with the time of the tick that is being made. */
     void review(long time, Consumer<Change> make) {
-        ReducerPlan current = view.reducers().newest();
+        view.earlierReducers().dismiss(time, make);
+        if (!view.routes().arePlanned()) {
+            return;
+        }
+        RoutePlan current = view.routes().newest();
         List<Member> heard = view.topology().active().stream()
                 .filter(member -> member.up()
                         && reports.silenceMs(member.address())
                                 < 2 * view.topology().usualReportPeriodMs())
                 .toList();
-        List<Integer> hands = counts.review(current, epochSizes(), heard.size(), view.time());
-        ReducerPlan plan = heard.isEmpty()
-                ? ReducerPlan.NONE
-                : new ReducerPlan(seat(current, Collections.max(hands), heard), hands);
+        toldByFolder.values().removeIf(told -> view.time() - told.atTime() > SIZES_LAST_MS);
+        List<PartialSizes> sizes =
+                toldByFolder.values().stream().map(Told::sizes).toList();
+        HandCounts.Layout layout = counts.review(current, sizes, heard.size(), view.time());
+        RoutePlan plan = heard.isEmpty()
+                ? RoutePlan.DIRECT
+                : new RoutePlan(
+                        seat(current, layout.seats(), heard), layout.ways(), layout.hasShadows() && haveCoresToShare());
         if (!plan.equals(current)) {
             chosenAt = time;
-            make.accept(new Change.ReducersChosen(time, plan));
+            make.accept(new Change.RoutesChosen(time, plan));
         }
     }
 
-    private List<List<NodeReport.EpochSize>> epochSizes() {
-        return view.topology().active().stream()
-                .filter(Member::up)
-                .map(reports::of)
-                .filter(Objects::nonNull)
-                .map(report -> report.health().epochSizes())
-                .filter(sizes -> !sizes.isEmpty())
-                .toList();
+    /** A shadow needs a worker that its own batches do not. */
+    private boolean haveCoresToShare() {
+        return reports.median(view, NodeReport::cores) > 1;
     }
 
-    private List<Integer> seat(ReducerPlan current, int hands, List<Member> heard) {
+    private List<Integer> seat(RoutePlan current, int hands, List<Member> heard) {
         Map<Integer, Long> delays = delaysOf(heard);
         List<Integer> earlier = current.memberIds().stream()
-                .limit((long) hands * ReducerPlan.COPIES)
+                .limit((long) hands * RoutePlan.COPIES)
                 .toList();
         int[] seats = new int[view.members().size()];
         earlier.forEach(id -> seats[id]++);
         ToLongFunction<Member> delay = member -> delays.getOrDefault(member.id(), Long.MAX_VALUE);
         List<Integer> chosen = new ArrayList<>();
-        for (int at = 0; at < hands * ReducerPlan.COPIES; at++) {
-            List<Integer> others = new ArrayList<>(chosen.subList(at - at % ReducerPlan.COPIES, at));
+        for (int at = 0; at < hands * RoutePlan.COPIES; at++) {
+            List<Integer> others = new ArrayList<>(chosen.subList(at - at % RoutePlan.COPIES, at));
             earlier.stream()
                     .skip(at + 1L)
-                    .limit(ReducerPlan.COPIES - 1L - others.size())
+                    .limit(RoutePlan.COPIES - 1L - others.size())
                     .forEach(others::add);
             List<String> racks =
                     others.stream().map(id -> view.member(id).rack()).toList();
             Member best = Collections.min(
                     heard,
                     Comparator.comparing((Member member) -> others.contains(member.id()))
+                            .thenComparing(member -> delay.applyAsLong(member) >= Reports.COLD_MS)
                             .thenComparingInt(member -> seats[member.id()])
                             .thenComparing(member -> racks.contains(member.rack()))
                             .thenComparingLong(delay));
@@ -118,7 +132,7 @@ final class ReducerChoice {
         return List.copyOf(chosen);
     }
 
-    /** By id. A node that is degraded, or has yet to become ready, goes behind all that are not. */
+    /** By id. A node that is degraded goes behind all that are not. */
     private Map<Integer, Long> delaysOf(List<Member> members) {
         Topology topology = view.topology();
         Set<String> primaries =
@@ -135,12 +149,8 @@ final class ReducerChoice {
                             .filter(Boolean::booleanValue)
                             .count()
                     + (firstHomes.contains(member) ? DUTIES_OF_A_HOME : 0);
-            NodeReport report = reports.of(member);
-            NodeReport.Health health = report == null ? NodeReport.Health.UNKNOWN : report.health();
-            boolean isUnfit = view.isDegraded(member) || (report != null && !health.ready());
-            delays.put(
-                    member.id(),
-                    duties * DUTY_MS + health.backlogMs() + health.slownessMs() + (isUnfit ? ReducerPlan.LASTS_MS : 0));
+            long unfitMs = view.isDegraded(member) ? RoutePlan.LASTS_MS : 0;
+            delays.put(member.id(), duties * DUTY_MS + reports.expectedDelayMs(member) + unfitMs);
         }
         return delays;
     }

@@ -2,43 +2,72 @@ package dev.millrace.cluster.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.millrace.cluster.ticks.NodeReport.EpochSize;
-import dev.millrace.cluster.view.ReducerPlan;
+import dev.millrace.cluster.ticks.PartialSizes;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.RoutePlan;
+import dev.millrace.cluster.view.RoutePlan.Way;
+import dev.millrace.cluster.view.ShardId;
 import dev.millrace.engine.Lane;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class HandCountsTest {
-    private static final EpochSize NOTHING = new EpochSize(0, 0);
-    private static final EpochSize TINY = new EpochSize(2000, 300);
-    private static final EpochSize EVEN = new EpochSize(1_200_000, 250_000);
-    private static final EpochSize LOPSIDED = new EpochSize(500_000, 400_000);
+    private static final int HOT = 5;
+    private static final long[] TINY = sizes(250, 250);
+    private static final long[] EVEN = sizes(150_000, 250_000);
+    private static final long[] LOPSIDED = sizes(15_000, 400_000);
 
     private final HandCounts counts = new HandCounts(false);
-    private ReducerPlan plan = ReducerPlan.NONE;
+    private RoutePlan plan = RoutePlan.DIRECT;
     private long time;
 
     @Test
-    void oneLargeQueryOnOneFolderBringsReducersBeforeItsKeysTurnHot() {
-        assertThat(review(24, 24, TINY, TINY).handsOf(Lane.WHOLE_SECONDS)).isZero();
-        assertThat(review(24, 24, LOPSIDED, TINY).handsOf(Lane.WHOLE_SECONDS)).isEqualTo(8);
-        assertThat(plan.handsOf(Lane.LONG_PANES)).isZero();
+    void oneLargeQueryOnOneFolderBringsItsShardAloneReducersBeforeItsKeysTurnHot() {
+        assertThat(review(24, 24, TINY, TINY).waysOf(Lane.WHOLE_SECONDS)).isEmpty();
+        assertThat(review(24, 24, LOPSIDED, TINY).waysOf(Lane.WHOLE_SECONDS))
+                .singleElement()
+                .returns(List.of(HOT), Way::partitions)
+                .returns(8, Way::hands);
+        assertThat(plan.waysOf(Lane.LONG_PANES)).isEmpty();
     }
 
     @Test
     void thereAreNoneWhereTheShardsShareTheWorkOutAsWell() {
-        assertThat(review(24, 24, EVEN, EVEN)).isEqualTo(ReducerPlan.NONE);
-        assertThat(review(9, 9, LOPSIDED, LOPSIDED)).isEqualTo(ReducerPlan.NONE);
+        assertThat(review(24, 24, EVEN, EVEN).waysOf(Lane.WHOLE_SECONDS)).isEmpty();
+        assertThat(review(9, 9, LOPSIDED, LOPSIDED).waysOf(Lane.WHOLE_SECONDS)).isEmpty();
     }
 
     @Test
-    void eachLaneOfALargeClusterHasHandsByItsOwnBytes() {
+    void aFewNodesSendEverythingDirectlyAndFoldItOnce() {
+        assertThat(review(5, 5, LOPSIDED, LOPSIDED)).isEqualTo(RoutePlan.DIRECT);
+        assertThat(review(8, 8, TINY, TINY).hasShadows()).isTrue();
+    }
+
+    @Test
+    void manySmallPartialsShareOneHandWhoseSeatHasNoLargeOnes() {
+        review(48, 24, LOPSIDED, LOPSIDED);
+
+        assertThat(plan.waysOf(Lane.ALERTS))
+                .singleElement()
+                .returns(List.of(0, 1, 2, 3, 4, 5, 6, 7), Way::partitions)
+                .returns(List.of(0), Way::seats);
+        assertThat(hotWay().seats()).doesNotContain(0).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void eachShardOfALargeClusterHasHandsByItsOwnBytesAndTheyUseAllSeats() {
         review(300, 200, EVEN, EVEN);
 
-        assertThat(plan.handsOf(Lane.WHOLE_SECONDS)).isEqualTo(64);
-        assertThat(plan.handsOf(Lane.LONG_PANES)).isOne();
-        assertThat(plan.handsOf(Lane.TENTH_SECONDS)).isZero();
+        assertThat(plan.waysOf(Lane.WHOLE_SECONDS))
+                .extracting(Way::hands)
+                .containsExactly(29, 29, 29, 29, 29, 48, 29, 29);
+        assertThat(plan.ways().stream().flatMap(way -> way.seats().stream()).distinct())
+                .hasSize(plan.seatCount())
+                .hasSize(65);
+        assertThat(plan.waysOf(Lane.LONG_PANES)).extracting(Way::hands).containsExactly(1);
+        assertThat(plan.waysOf(Lane.TENTH_SECONDS)).isEmpty();
     }
 
     @Test
@@ -46,33 +75,45 @@ class HandCountsTest {
         review(300, 200, EVEN, EVEN);
 
         time += 9000;
-        assertThat(review(300, 200, TINY, TINY).handsOf(Lane.WHOLE_SECONDS)).isEqualTo(64);
+        review(300, 200, TINY, TINY);
+        assertThat(hotWay().hands()).isEqualTo(48);
         time += 1000;
-        assertThat(review(300, 200, TINY, TINY).handsOf(Lane.WHOLE_SECONDS)).isEqualTo(8);
+        assertThat(review(300, 200, TINY, TINY).waysOf(Lane.WHOLE_SECONDS)).isEmpty();
     }
 
     @Test
     void aStormBringsNoColdReducersForASmallGain() {
         review(48, 21, LOPSIDED, TINY);
 
-        assertThat(review(48, 22, LOPSIDED, LOPSIDED).handsOf(Lane.WHOLE_SECONDS))
-                .isEqualTo(8);
-        assertThat(review(48, 40, LOPSIDED, LOPSIDED).handsOf(Lane.WHOLE_SECONDS))
-                .isEqualTo(16);
+        review(48, 26, LOPSIDED, LOPSIDED);
+        assertThat(hotWay().hands()).isEqualTo(9);
+        review(48, 40, LOPSIDED, LOPSIDED);
+        assertThat(hotWay().hands()).isEqualTo(16);
     }
 
-    /** The sizes are of whole seconds. Each folder's long panes are tiny. */
-    private ReducerPlan review(int nodes, int folders, EpochSize ofFirst, EpochSize ofOthers) {
-        List<List<EpochSize>> sizes = IntStream.range(0, folders)
-                .mapToObj(folder -> byLane(folder == 0 ? ofFirst : ofOthers))
+    private Way hotWay() {
+        return plan.wayOf(new ShardId(Lane.WHOLE_SECONDS, HOT));
+    }
+
+    /** The sizes are of whole seconds. Each folder's long panes and alerts are tiny. */
+    private RoutePlan review(int nodes, int folders, long[] ofFirst, long[] ofOthers) {
+        List<PartialSizes> sizes = IntStream.range(0, folders)
+                .mapToObj(folder -> new PartialSizes(List.of(
+                        new PartialSizes.OfLane(Lane.ALERTS, sizes(20, 20)),
+                        new PartialSizes.OfLane(Lane.LONG_PANES, TINY),
+                        new PartialSizes.OfLane(Lane.WHOLE_SECONDS, folder == 0 ? ofFirst : ofOthers))))
                 .toList();
-        plan = new ReducerPlan(List.of(), counts.review(plan, sizes, nodes, time));
+        HandCounts.Layout layout = counts.review(plan, sizes, nodes, time);
+        plan = new RoutePlan(
+                IntStream.range(0, RoutePlan.COPIES * layout.seats()).boxed().toList(),
+                layout.ways(),
+                layout.hasShadows());
         return plan;
     }
 
-    private static List<EpochSize> byLane(EpochSize wholeSecond) {
-        return ReducerPlan.LANES.stream()
-                .map(lane -> lane == Lane.WHOLE_SECONDS ? wholeSecond : lane == Lane.LONG_PANES ? TINY : NOTHING)
-                .toList();
+    private static long[] sizes(long usual, long ofHotShard) {
+        long[] bytes = new long[ClusterView.PARTITIONS];
+        Arrays.setAll(bytes, partition -> partition == HOT ? ofHotShard : usual);
+        return bytes;
     }
 }

@@ -62,7 +62,7 @@ public record NodeReport(
      * @param tablesSavedThrough its disk has every table through this time
      * @param liveTablesSavedThrough the same for those that have not been dropped
      * @param slownessMs see {@link SlownessMeter}
-     * @param epochSizes of its partials for a recent epoch of each lane that can have reducers. Empty unless it folds
+     * @param epochSizes empty, unless it is from release 0.5.0. See {@link PartialSizes}
      * @param resultDelays the windows that it has handed to subscribers, by delay. Empty until there is one
      */
     public record Health(

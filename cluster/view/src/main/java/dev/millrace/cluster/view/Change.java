@@ -120,7 +120,8 @@ public sealed interface Change
                 Change.RetentionLengthened,
                 Change.JoinsExpired,
                 Change.DelaysLanded,
-                Change.RowsLean {
+                Change.RowsLean,
+                Change.RoutesChosen {
     /** Up to the tick with this time, the log is judged by the edition before. In a new cluster that is the first tick. */
     interface NewRules {
         Edition edition();
@@ -302,8 +303,11 @@ public sealed interface Change
     /** The period that batches and ticks share. */
     record PaceChanged(long periodMs) implements Change {}
 
-    /** For the epochs that begin at or after this time. */
+    /** Of level 8. See {@link EarlierReducers}. */
     record ReducersChosen(long from, ReducerPlan plan) implements Change {}
+
+    /** From {@link Edition#NINTH}. The plan is for the epochs that start from this time on. */
+    record RoutesChosen(long from, RoutePlan plan) implements Change {}
 
     record AbsencesChanged(List<Absence> absences) implements Change {}
 

@@ -47,7 +47,8 @@ public final class ClusterView {
     private final TimePart times = new TimePart(this);
     private final Shortfalls shortfalls = new Shortfalls(this);
     private final SourceLosses sourceLosses = new SourceLosses();
-    private final ReducerPlans reducers = new ReducerPlans(this);
+    private final RoutePlans routes = new RoutePlans(this);
+    private final EarlierReducers earlierReducers = new EarlierReducers();
     private final Sinks sinks = new Sinks(this);
     private final Owners owners = new Owners();
     private final Retentions retentions = new Retentions(this);
@@ -70,7 +71,8 @@ public final class ClusterView {
             times,
             shortfalls,
             sourceLosses,
-            reducers,
+            routes,
+            earlierReducers,
             sinks,
             owners,
             retentions,
@@ -261,8 +263,12 @@ public final class ClusterView {
                 .toList();
     }
 
-    public ReducerPlans reducers() {
-        return reducers;
+    public RoutePlans routes() {
+        return routes;
+    }
+
+    public EarlierReducers earlierReducers() {
+        return earlierReducers;
     }
 
     public ShardMap shardMap() {

@@ -68,6 +68,7 @@ public record Resettlement(List<String> addresses) {
                 || change instanceof Change.ReturningChanged
                 || change instanceof Change.SlowChanged
                 || change instanceof Change.ReducersChosen
+                || change instanceof Change.RoutesChosen
                 || change instanceof Change.AbsencesChanged
                 || change instanceof Change.StrandedChanged
                 || change instanceof Change.SendersChanged;

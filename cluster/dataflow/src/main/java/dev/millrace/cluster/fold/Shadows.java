@@ -1,0 +1,47 @@
+package dev.millrace.cluster.fold;
+
+import dev.millrace.cluster.coverage.BatchRef;
+import dev.millrace.cluster.view.TickBatch;
+import dev.millrace.engine.Lane;
+
+/**
+ * A second holder of each batch, its <em>shadow</em>, folds it too, so that results need not wait for an entry node whose host has stalled.
+ * It keeps each entry node's batches in partials of their own, and sends those as spares. These rules follow from the ticks alone, so the
+ * two need not talk.
+ */
+public final class Shadows {
+    /**
+     * The entry node sends what it has of a whole second this long before the end, which leaves time for a stall. So the shadow folds only
+     * the rest of it.
+     */
+    static final long TAIL_MS = 100;
+
+    private Shadows() {}
+
+    /**
+     * The first other holder after the entry node on the ring, or the entry node if there is none. Copies go round a slow node, so that is
+     * a prompt one, and it seldom changes.
+     */
+    public static int shadowOf(BatchRef ref) {
+        int entry = ref.entryNode();
+        int nearest = entry;
+        for (int holder : ref.batch().holders()) {
+            if (holder != entry && (nearest == entry || Integer.compareUnsigned(holder - entry, nearest - entry) < 0)) {
+                nearest = holder;
+            }
+        }
+        return nearest;
+    }
+
+    /** When the tail of this instant's second begins. */
+    static long tailStart(long acceptedAt) {
+        return Lane.WHOLE_SECONDS.epochEnd(acceptedAt) - TAIL_MS;
+    }
+
+    /** What a shadow folds a batch for. */
+    static Scope scopeAt(long acceptedAt) {
+        return acceptedAt < tailStart(acceptedAt)
+                ? Scope.FOUNDING.in(~TickBatch.bitOf(Lane.WHOLE_SECONDS))
+                : Scope.FOUNDING;
+    }
+}
