@@ -227,7 +227,7 @@ final class Call {
         if (lacking.isEmpty()
                 || !lacking.getFirst().mayGoTo(rival)
                 || rival.health() != Node.Health.WELL
-                || rival.backlogMs() > Route.MOST_BACKLOG_OF_A_REFUGE_MS
+                || rival.backlogMs() > RaceBudget.MOST_BACKLOG_OF_A_REFUGE_MS
                 || !dispatcher.raceBudget().tryToSpend(lacking.size(), bytes)) {
             return false;
         }

@@ -5,6 +5,9 @@ public final class RaceBudget {
     /** A node whose {@code Backlog-Ms} is over this has no time for copies. */
     public static final long MOST_BACKLOG_MS = 32;
 
+    /** A producer that has gone to such a node does not leave it for the burst of work at a whole second. */
+    public static final long MOST_BACKLOG_OF_A_REFUGE_MS = 3 * MOST_BACKLOG_MS;
+
     /** Copies may be this part of the bytes that are served by nodes with time. */
     private static final int SERVED_FOR_EACH_RACED = 10;
 

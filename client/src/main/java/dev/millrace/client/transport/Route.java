@@ -8,9 +8,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One producer's or subscription's choice of node: its home while that is well, and otherwise a steady stand-in. */
 public final class Route {
-    /** A refuge is not left for the burst of work at a whole second. */
-    static final long MOST_BACKLOG_OF_A_REFUGE_MS = 3 * RaceBudget.MOST_BACKLOG_MS;
-
     private static final long LEAST_TOLD_AGE_MS = 500;
 
     /** A mark lasts for longer than this, and a node reads a head that has an age more slowly. */
@@ -74,7 +71,7 @@ public final class Route {
         }
         if (refuge != null
                 && isSteady(refuge)
-                && refuge.backlogMs() <= MOST_BACKLOG_OF_A_REFUGE_MS
+                && refuge.backlogMs() <= RaceBudget.MOST_BACKLOG_OF_A_REFUGE_MS
                 && !excluded.test(refuge)) {
             return refuge;
         }

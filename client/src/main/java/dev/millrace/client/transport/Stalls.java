@@ -14,7 +14,7 @@ public final class Stalls {
     /** A host that is being robbed stalls again within this time. */
     static final long STEADY_AFTER_MS = 500;
 
-    static final long PROBE_GAP_MS = 10;
+    public static final long PROBE_GAP_MS = 10;
 
     /** A probe may have to connect first. */
     private static final int ROUND_TRIPS_IN_A_PROBE = 3;

@@ -22,6 +22,7 @@ final class ModelCall {
     private static final int BYTES_PER_MS = 10_000;
     private static final long ATTEMPT_TIMEOUT_MS = 10_000;
     private static final long LEAST_RECHECK_MS = 20;
+    private static final long LOOK_GAP_MS = 4;
 
     private static final Client PATIENT = new Client("", true);
 
@@ -39,6 +40,7 @@ final class ModelCall {
     private boolean done;
     private boolean hasTurn;
     private int failures;
+    private long hedgeAtMs;
     private int timersSet;
 
     ModelCall(ModelClient client, ModelClient.Route route, ProducerNumber number, Bytes body, Consumer<Ack> then) {
@@ -66,7 +68,23 @@ final class ModelCall {
         } else if (open.isEmpty()) {
             sendTo(route.next(tried));
         } else {
+            considerCopy();
+        }
+    }
+
+    private void considerCopy() {
+        open.forEach(attempt -> attempt.contact().lookForStall());
+        boolean allStand = failures == 0
+                && open.size() < MOST_AT_ONCE
+                && open.stream().allMatch(attempt -> attempt.contact().stalls.isStandingStill());
+        ModelClient.Contact rival = allStand ? route.rival(this::isOpenAt) : null;
+        if (rival != null && client.raceBudget.tryToSpend(1, body.length())) {
+            client.countHedge();
+            sendTo(rival);
+        } else if (world.nowMs() >= hedgeAtMs || failures > 0) {
             considerHedge();
+        } else {
+            wakeIn(Math.min(LOOK_GAP_MS, hedgeAtMs - world.nowMs()));
         }
     }
 
@@ -80,7 +98,9 @@ final class ModelCall {
             client.countHedge();
             sendTo(other);
         } else {
-            wakeIn(Math.max(LEAST_RECHECK_MS, (world.nowMs() - open.get(0).sentAtMs()) / 4));
+            long gapMs = Math.max(LEAST_RECHECK_MS, (world.nowMs() - open.get(0).sentAtMs()) / 4);
+            hedgeAtMs = world.nowMs() + gapMs;
+            wakeIn(gapMs == LEAST_RECHECK_MS ? LOOK_GAP_MS : gapMs);
         }
     }
 
@@ -100,14 +120,19 @@ final class ModelCall {
         StormNode node = contact.node;
         Bytes rows = body;
         open.add(attempt);
-        wakeIn(client.hedging.delayMs() + allowanceMs);
+        hedgeAtMs = world.nowMs() + client.hedging.delayMs() + allowanceMs;
+        wakeIn(client.hedging.doubtMs() + allowanceMs / 4);
         world.after(node.machine().refusesConnections() ? 1 : ATTEMPT_TIMEOUT_MS, () -> onNoReply(attempt));
         node.request(
                 HEAD_BYTES + rows.length(),
                 api -> api.ingest(SimulatedStorm.STREAM, RecordFormat.BINARY, rows, number, PATIENT)
                         .whenComplete((ack, failure) -> {
                             String next = api.nextNode(number, true);
-                            node.reply(() -> onReply(attempt, ack, next, (MillraceException) failure));
+                            long backlogMs = api.backlogMs();
+                            node.reply(() -> {
+                                contact.backlogMs = backlogMs;
+                                onReply(attempt, ack, next, (MillraceException) failure);
+                            });
                         }));
     }
 
@@ -146,6 +171,7 @@ final class ModelCall {
     private void accept(Attempt attempt, Ack ack, @Nullable String next) {
         done = true;
         client.hedging.onReply(Math.max(0, world.nowMs() - attempt.sentAtMs() - allowanceMs), body.length());
+        client.raceBudget.onServed(body.length(), attempt.contact().backlogMs);
         body = Bytes.EMPTY;
         if (open.stream().anyMatch(overtaken -> overtaken.contact().isSilent())) {
             client.hedging.onNodeLost(world.nowMs());

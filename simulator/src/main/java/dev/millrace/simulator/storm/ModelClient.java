@@ -1,5 +1,8 @@
 package dev.millrace.simulator.storm;
 
+import java.util.function.Consumer;
+import dev.millrace.client.transport.Stalls;
+import dev.millrace.client.transport.RaceBudget;
 import dev.millrace.client.transport.Hedging;
 import dev.millrace.client.transport.Service;
 import dev.millrace.client.transport.Turns;
@@ -15,8 +18,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The Java client's choice of nodes, on the simulator's clock. The real one is bound to sockets and threads, so only its hedging and
- * turns are used as they are.
+ * The Java client's choice of nodes, on the simulator's clock. The real one is bound to sockets and threads, so only its hedging, stalls,
+ * budget and turns are used as they are.
  */
 final class ModelClient {
     private static final int MOST_HOMES = 32;
@@ -36,6 +39,8 @@ final class ModelClient {
     final class Contact {
         final StormNode node;
         final Service service = new Service();
+        final Stalls stalls = new Stalls();
+        long backlogMs;
         private Health health = Health.WELL;
         private long heardAtMs = LONG_AGO_MS;
         private long nextProbeAtMs = LONG_AGO_MS;
@@ -56,6 +61,31 @@ final class ModelClient {
 
         void onHeard() {
             heardAtMs = world.nowMs();
+            stalls.onHeard();
+        }
+
+        private boolean isSteady() {
+            return health == Health.WELL && !stalls.isAvoided();
+        }
+
+        void lookForStall() {
+            if (health == Health.WELL && world.nowMs() - heardAtMs >= Stalls.PROBE_GAP_MS && stalls.claimProbe(world.nowMs())) {
+                countOverdue(probe(found -> {
+                    stalls.onProbed(world.nowMs());
+                    if (found == Health.SILENT) {
+                        onSilent();
+                    }
+                }));
+            }
+        }
+
+        private void countOverdue(CompletableFuture<Health> awaited) {
+            long stepMs = stalls.stepMs();
+            world.after(stepMs, () -> {
+                if (!awaited.isDone() && (world.nowMs() - heardAtMs < stepMs || stalls.onOverdue(world.nowMs()))) {
+                    countOverdue(awaited);
+                }
+            });
         }
 
         void onServed(long sentAtMs) {
@@ -83,17 +113,21 @@ final class ModelClient {
             }
         }
 
-        @SuppressWarnings("FutureReturnValueIgnored") // The timeout completes the probe if nothing else does.
         private void probeIfDue() {
-            if (health == Health.WELL || world.nowMs() < nextProbeAtMs || (probe != null && !probe.isDone())) {
-                return;
+            if (health != Health.WELL && world.nowMs() >= nextProbeAtMs && (probe == null || probe.isDone())) {
+                probe = probe(found -> {
+                    health = found;
+                    nextProbeAtMs = world.nowMs() + PROBE_GAP_MS;
+                });
+            } else if (stalls.isWatched()) {
+                lookForStall();
             }
+        }
+
+        @SuppressWarnings("FutureReturnValueIgnored") // The timeout completes the probe if nothing else does.
+        private CompletableFuture<Health> probe(Consumer<Health> then) {
             CompletableFuture<Health> found = new CompletableFuture<>();
-            probe = found;
-            found.thenAccept(now -> {
-                health = now;
-                nextProbeAtMs = world.nowMs() + PROBE_GAP_MS;
-            });
+            found.thenAccept(then);
             world.after(
                     node.machine().refusesConnections() ? 1 : PROBE_TIMEOUT_MS, () -> found.complete(Health.SILENT));
             node.request(
@@ -103,6 +137,7 @@ final class ModelClient {
                                 onHeard();
                                 found.complete(failure == null && ready ? Health.WELL : Health.AILING);
                             })));
+            return found;
         }
     }
 
@@ -112,9 +147,37 @@ final class ModelClient {
         private final int standIn = world.random().nextInt(homeCount());
         private Contact home = contacts.get((firstHome + routesMade++ % MOST_HOMES) % contacts.size());
 
-        /** The healthiest that is not excluded. */
+        private @Nullable Contact refuge;
+
+        /** The healthiest that is not excluded, unless that keeps stalling and another has time. */
         @Nullable
         Contact best(Predicate<Contact> excluded) {
+            Contact best = healthiest(excluded);
+            return best == null || !best.stalls.isAvoided() ? best : Objects.requireNonNullElse(rival(excluded), best);
+        }
+
+        @Nullable
+        Contact rival(Predicate<Contact> excluded) {
+            if (home.isSteady() && !excluded.test(home)) {
+                return home;
+            }
+            if (refuge == null
+                    || !refuge.isSteady()
+                    || refuge.backlogMs > RaceBudget.MOST_BACKLOG_OF_A_REFUGE_MS
+                    || excluded.test(refuge)) {
+                List<Contact> suiting = contacts.stream()
+                        .filter(each -> each.isSteady()
+                                && !each.stalls.isWatched()
+                                && each.backlogMs <= RaceBudget.MOST_BACKLOG_MS
+                                && each.service.hasServedSince(world.nowMs() - 2 * hedging.delayMs())
+                                && !excluded.test(each))
+                        .toList();
+                refuge = suiting.isEmpty() ? null : suiting.get(standIn % suiting.size());
+            }
+            return refuge;
+        }
+
+        private @Nullable Contact healthiest(Predicate<Contact> excluded) {
             Contact best = null;
             for (int step = -1; step < contacts.size() && (best == null || best.health != Health.WELL); step++) {
                 Contact contact = step < 0 ? home : contacts.get((firstHome + standIn + step) % contacts.size());
@@ -145,12 +208,14 @@ final class ModelClient {
 
         void follow(String address) {
             Contact named = Objects.requireNonNull(byAddress.get(address));
-            home = named.health == Health.WELL ? named : home;
+            named.probeIfDue();
+            home = named.isSteady() ? named : home;
         }
     }
 
     final World world;
     final Hedging hedging = new Hedging();
+    final RaceBudget raceBudget = new RaceBudget();
     private final List<Contact> contacts = new ArrayList<>();
     private final Map<String, Contact> byAddress = new HashMap<>();
     private final int firstHome;
