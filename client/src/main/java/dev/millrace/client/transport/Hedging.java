@@ -7,6 +7,7 @@ public final class Hedging {
     private static final double USUAL_REPLIES_TO_WAIT = 2;
     private static final double USUAL_REPLIES_TO_DOUBT = 1.2;
     private static final int REPLIES_REMEMBERED = 100;
+    private static final int STEADY_OVER_REPLIES = 4000;
     /** Requests that were passed over may be copied up to this part of what is served, and so much can be saved up. */
     private static final int SERVED_FOR_EACH_COPIED = 50;
 
@@ -17,6 +18,9 @@ public final class Hedging {
 
     /** It starts high, since the first requests also wait for connections and cold code. */
     private double usualReplyMs = 100;
+
+    /** Over far more replies, so that those of one stall do not put off the search for the next. */
+    private double steadyReplyMs = usualReplyMs;
 
     /** That guess counts as a few replies. */
     private int replies = 4;
@@ -32,15 +36,16 @@ public final class Hedging {
     /** After this long its node is asked whether it runs. That is cheap, so a fifth of the replies or so may take longer. */
     public long doubtMs() {
         return Math.max(
-                LEAST_DELAY_MS / 2, Math.min(GREATEST_DELAY_MS, (long) (USUAL_REPLIES_TO_DOUBT * usualReplyMs)));
+                LEAST_DELAY_MS / 2, Math.min(GREATEST_DELAY_MS, (long) (USUAL_REPLIES_TO_DOUBT * Math.min(usualReplyMs, steadyReplyMs))));
     }
 
     public void onReply(long tookMs, long requestBytes) {
         savedBytes = Math.min(
                 MOST_SAVED_BYTES, savedBytes + (requestBytes + REQUEST_OVERHEAD_BYTES) / SERVED_FOR_EACH_COPIED);
-        replies = Math.min(REPLIES_REMEMBERED, replies + 1);
+        replies = Math.min(STEADY_OVER_REPLIES, replies + 1);
+        steadyReplyMs += (Math.min(tookMs, 2 * steadyReplyMs + 1) - steadyReplyMs) / replies;
         // The cap lets lasting slowness raise the delay, but not one stall.
-        usualReplyMs += (Math.min(tookMs, delayMs()) - usualReplyMs) / replies;
+        usualReplyMs += (Math.min(tookMs, delayMs()) - usualReplyMs) / Math.min(REPLIES_REMEMBERED, replies);
     }
 
     /** A copy has stood in for a silent node. Other nodes may have passed requests on to that one. */

@@ -53,6 +53,15 @@ class HedgingTest {
         assertThat(copies()).isEqualTo(OVERDUE);
     }
 
+    @Test
+    void theLateRepliesOfOneStallDoNotPutOffTheNextProbe() {
+        IntStream.range(0, 10_000).forEach(reply -> hedging.onReply(30, BYTES));
+        IntStream.range(0, 300).forEach(reply -> hedging.onReply(200, BYTES));
+
+        assertThat(hedging.delayMs()).isGreaterThan(200);
+        assertThat(hedging.doubtMs()).isBetween(30L, 40L);
+    }
+
     private long copies() {
         return IntStream.range(0, OVERDUE)
                 .filter(request -> hedging.mayCopy(SENT_AT_MS, BYTES, own, other, NOW_MS))

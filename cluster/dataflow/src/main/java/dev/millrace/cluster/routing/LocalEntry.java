@@ -54,7 +54,9 @@ public final class LocalEntry {
 
     /** How long a new request would take. The wait for its tick is left out, since that is the same on every node. */
     public double delayMs() {
-        double delayMs = admission.waitMs() + log.parseDelayMs() + log.copyDelayMs() + folds.delayMs();
+        double delayMs = Math.max(
+                (double) log.holdUps().pauses().likelyStallMs(),
+                admission.waitMs() + log.parseDelayMs() + log.copyDelayMs() + folds.delayMs());
         lastDelayMs = Math.round(delayMs);
         return delayMs;
     }

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.log;
 
+import dev.millrace.cluster.runtime.PeerHealth;
 import dev.millrace.cluster.runtime.Clock;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -14,6 +15,9 @@ public final class OwnPauses {
     private static final long LONGEST_COUNTED_MS = 50;
 
     private static final double NEWEST_WEIGHT = 0.15;
+
+    /** More than one pause can cause. */
+    private static final double LEAST_ROBBED_WAIT_MS = 8;
 
     /** A node is named if it has had this many, each within {@code APART_MS} of the next. */
     private static final int MANY = 5;
@@ -48,6 +52,11 @@ public final class OwnPauses {
     /** How long a task has lately had to wait for this node to run. */
     public long usualWaitMs() {
         return (long) usualWaitMs;
+    }
+
+    /** How long a task may well have to wait, on a host that keeps standing still. Otherwise it is 0. */
+    public long likelyStallMs() {
+        return usualWaitMs < LEAST_ROBBED_WAIT_MS ? 0 : (long) (PeerHealth.STUCK_MS * usualWaitMs / LEAST_ROBBED_WAIT_MS);
     }
 
     /** Since this start was admitted. */
