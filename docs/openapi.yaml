@@ -68,6 +68,7 @@ paths:
         - $ref: "#/components/parameters/ProducerId"
         - $ref: "#/components/parameters/ProducerSeq"
         - $ref: "#/components/parameters/ProducerAfter"
+        - $ref: "#/components/parameters/ProducerStriped"
         - $ref: "#/components/parameters/Prefer"
         - $ref: "#/components/parameters/Witness"
         - {name: Request-Age, in: header, description: For how many milliseconds the rows have waited at their writer, schema: {type: integer, minimum: 0}}
@@ -542,6 +543,11 @@ components:
       in: header
       description: A lower Producer-Seq of this producer. The request enters the log only after that one, or else gets a retryable 409 `out_of_order`
       schema: {type: integer, format: int64, minimum: 0}
+    ProducerStriped:
+      name: Producer-Striped
+      in: header
+      description: With `true`, a request of 64 KiB or more does not wait at this node for the one that it follows. The leader waits 250 ms for that one instead
+      schema: {type: boolean}
 
   responses:
     Error:

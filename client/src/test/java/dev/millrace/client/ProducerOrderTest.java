@@ -12,7 +12,9 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -159,6 +161,31 @@ class ProducerOrderTest {
                 Stream.of(cluster.next()).filter(each -> each.node() != silent).forEach(copies::add);
             }
             assertThat(copies).extracting(each -> each.header(AFTER)).containsExactlyInAnyOrder(null, "0", "1");
+        }
+    }
+
+    @Test
+    void aHeavyProducersRequestsGoToSeveralNodesAtOnceAndEachNamesTheOneBefore() throws Exception {
+        try (FakeCluster cluster = new FakeCluster(9)) {
+            Producer producer = cluster.client.producer("s", ORDERED);
+            Bytes body = Bytes.of(new byte[4 << 20]);
+            for (int request = 0; request < 7; request++) {
+                var unused = producer.send(body, RecordFormat.NDJSON);
+            }
+
+            Map<Long, Received> first = new TreeMap<>();
+            while (first.size() < 7) {
+                Received request = cluster.next();
+                first.putIfAbsent(request.sequence(), request);
+            }
+            assertThat(first.values())
+                    .extracting(each -> each.header(AFTER))
+                    .containsExactly(null, "0", "1", "2", "3", "4", "5");
+            assertThat(first.values().stream()
+                            .filter(each -> "true".equals(each.header("Producer-Striped")))
+                            .map(Received::node)
+                            .distinct())
+                    .hasSizeGreaterThan(1);
         }
     }
 

@@ -169,6 +169,11 @@ public final class Node implements Backend {
     }
 
     @Override
+    public void noteStripe(ProducerNumber number) {
+        environment.loop().executeSoon(() -> parts.entrance.noteStripe(number));
+    }
+
+    @Override
     public void noteAge(String name, long ageMs) {
         environment.loop().executeSoon(() -> {
             ClusterView view = parts.ticks.view();

@@ -77,6 +77,7 @@ final class SelfReport {
     private NodeReport.Health measure(boolean ready) {
         List<StepCounts> steps = List.of(
                 parts.entrance.counts(),
+                parts.log.copyCounts(),
                 parts.ownBatches.counts(),
                 parts.ownBatches.shadowCounts(),
                 new StepCounts("rerun", 0, 0, parts.reruns.rowsRun()),

@@ -7,5 +7,11 @@ package dev.millrace.records;
 public final class Pipelining {
     public static final String TOKEN = "pipelining";
 
+    /** Says that the request which this one follows may have gone to another node, so that this one is not to wait for it here. */
+    public static final String STRIPED = "Producer-Striped";
+
+    /** It is heeded only from this size, since each such request makes a batch of its own. */
+    public static final int LEAST_STRIPED_BYTES = 64 << 10;
+
     private Pipelining() {}
 }

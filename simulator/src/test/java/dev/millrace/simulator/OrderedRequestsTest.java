@@ -10,11 +10,13 @@ import dev.millrace.records.Condition;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
 import dev.millrace.records.MillraceException;
+import dev.millrace.records.Pipelining;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.simulator.fleet.Dice;
 import dev.millrace.simulator.fleet.Host;
 import dev.millrace.simulator.fleet.Shape;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
@@ -154,6 +156,59 @@ class OrderedRequestsTest {
         assertThat(producers)
                 .allSatisfy(producer ->
                         assertThat(producer.refusals).contains(ErrorCode.OUT_OF_ORDER, ErrorCode.BAD_RECORD));
+    }
+
+    @Test
+    void stripesEnterInOrderInOneTickThoughTheyComeBackwardsAtSeveralNodes() {
+        scene.await(send(0, 0, null));
+        List<CompletableFuture<Ack>> replies = new ArrayList<>();
+        for (int sequence = 6; sequence > 0; sequence--) {
+            replies.add(0, sendStriped(sequence % 3, sequence));
+            scene.world.runFor(10);
+        }
+
+        List<Ack> acks = replies.stream().map(scene::await).toList();
+        assertThat(acks).extracting(Ack::firstOffset).containsExactly(1L, 2L, 3L, 4L, 5L, 6L);
+        assertThat(acks).extracting(Ack::acceptedAt).containsOnly(acks.get(0).acceptedAt());
+    }
+
+    @Test
+    void aStripeWhosePredecessorNeverComesIsRefusedAndHoldsUpNobodyElse() {
+        CompletableFuture<Ack> orphan = sendStriped(1, 5);
+        scene.world.runFor(20);
+        scene.await(send(1, new ProducerNumber("other", 0), "7"));
+        assertThat(orphan).isNotDone();
+
+        assertRefused(orphan, ErrorCode.OUT_OF_ORDER);
+        assertThat(endOffset()).isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void stripesKeepOrderAndOnceWhicheverNodeDiesAndWhenever(int victim) {
+        long sequence = 0;
+        scene.await(send(0, sequence, null));
+        for (long afterMs = 0; afterMs < 40; afterMs += 7) {
+            long first = sequence + 1;
+            sequence += 6;
+            for (long each = sequence; each >= first; each--) {
+                var unused = sendStriped((int) (each % 3), each);
+            }
+            scene.world.runFor(afterMs);
+            host(victim).machine().cutPower();
+            scene.world.runFor(8000);
+            for (long each = first; each <= sequence; each++) {
+                assertThat(scene.await(sendStriped((int) (each % 3), each)).firstOffset())
+                        .isEqualTo(each);
+            }
+        }
+        assertThat(endOffset()).isEqualTo(sequence + 1);
+    }
+
+    private CompletableFuture<Ack> sendStriped(int node, long sequence) {
+        ProducerNumber number = PipelinedProducer.number("p", sequence, sequence - 1);
+        scene.node(node).noteStripe(number);
+        return send(node, number, sequence + " ".repeat(Pipelining.LEAST_STRIPED_BYTES));
     }
 
     private List<PipelinedProducer> producers(int count, IntFunction<Supplier<Host>> hosts, boolean sendBadBodies) {

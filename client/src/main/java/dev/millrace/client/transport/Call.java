@@ -58,6 +58,12 @@ final class Call {
     /** The predecessor's attempt that this call followed in vain. */
     private @Nullable Attempt falseLead;
 
+    /** While true, it need not go where its predecessor is. See {@link Stripes}. */
+    private boolean isStriped;
+
+    /** The further home that it was dealt to. */
+    private @Nullable Node stripe;
+
     private boolean awaitsPredecessor;
     private int failures;
     private boolean hasTurn;
@@ -85,6 +91,11 @@ final class Call {
         link = chain == null
                 ? null
                 : chain.add(Objects.requireNonNull(request.number()).sequence(), this);
+        isStriped = races
+                && policy.spreads()
+                && route.canFollow()
+                && route.stripes().weigh(request.body().length(), startedAtMs);
+        stripe = isStriped ? route.nextStripe() : null;
         onTimer();
     }
 
@@ -119,7 +130,7 @@ final class Call {
 
     /** A follower that went round the nodes by itself would only part from its predecessor. So it takes that one along, or waits for it. */
     private void sendOrWait() {
-        Node best = predecessor() == null ? null : route.best(node -> false);
+        Node best = isStriped && stripe != null ? stripe : predecessor() == null ? null : route.best(node -> false);
         if (best != null
                 && !mayGoTo(best)
                 && !Objects.requireNonNull(predecessor()).raceAt(best)) {
@@ -140,8 +151,19 @@ final class Call {
 
     private boolean mayGoTo(Node node) {
         Call before = predecessor();
-        Attempt lead = before == null ? null : before.attemptAt(node);
+        Attempt lead = before == null ? null : leadTo(node, before);
         return before == null || (lead != null && lead != falseLead);
+    }
+
+    private @Nullable Attempt leadTo(Node node, Call before) {
+        Attempt there = before.attemptAt(node);
+        return there == null && isStriped && !before.open.isEmpty() ? before.open.get(before.open.size() - 1) : there;
+    }
+
+    /** Each of the followers of a request that is not getting in would be stored in vain. */
+    private void stopStriping() {
+        isStriped = false;
+        route.stripes().onRefused(Dispatcher.nowMs());
     }
 
     private void awaitTurn() {
@@ -169,7 +191,7 @@ final class Call {
         Call before = predecessor();
         Attempt attempt = before == null
                 ? new Attempt(node, request, null)
-                : new Attempt(node, request.after(before.request), before.attemptAt(node));
+                : new Attempt(node, request.after(before.request), leadTo(node, before));
         open.add(attempt);
         attempt.start(dispatcher, ATTEMPT_TIMEOUT_MS + 10 * allowanceMs);
         // A copy may have gone to a node that failed with the first.
@@ -217,7 +239,9 @@ final class Call {
     private boolean raceAt(Node rival) {
         Deque<Call> lacking = new ArrayDeque<>();
         long bytes = 0;
-        for (Call call = this; call != null && call.attemptAt(rival) == null; call = call.predecessor()) {
+        for (Call call = this;
+                call != null && call.attemptAt(rival) == null;
+                call = call.isStriped ? null : call.predecessor()) {
             if (!call.mayBeCopied() || lacking.size() == MOST_RACED_TOGETHER) {
                 return false;
             }
@@ -312,6 +336,7 @@ final class Call {
     private void onRefused(Attempt attempt, Refusal refusal, @Nullable Attempt lead) {
         Node node = attempt.node;
         lastProblem = node.url() + ": " + refusal.error().getMessage();
+        stopStriping();
         if (!refusal.retryable() && request.number() == null) {
             fail(refusal.error());
         } else if (!refusal.retryable() || finalRefusal != null) {
@@ -379,6 +404,7 @@ final class Call {
         return new Request.Habits(
                 policy.spreads() && route.canFollow(),
                 policy.retriesRefusals(),
+                isStriped,
                 writes ? dispatcher.witness().toSend(nowMs) : Witness.NONE,
                 writes ? route.ageToTell(givenAtMs, nowMs) : 0);
     }
@@ -421,7 +447,7 @@ final class Call {
     private final class Attempt extends Exchange {
         private final long sentAtMs = Dispatcher.nowMs();
 
-        /** The predecessor's attempt at the same node. It is let go at the end, or each attempt would keep all the earlier bodies. */
+        /** The predecessor's attempt that it follows. It is let go at the end, or each attempt would keep all the earlier bodies. */
         private @Nullable Attempt lead;
 
         private long hedgeAtMs;
@@ -432,7 +458,7 @@ final class Call {
         Attempt(Node node, Request sent, @Nullable Attempt lead) {
             super(node, sent.by(habits()));
             this.lead = lead;
-            if (lead != null) {
+            if (lead != null && lead.node == node) {
                 lead.isFollowed = true;
             }
         }
@@ -444,7 +470,7 @@ final class Call {
 
         @Override
         public @Nullable Connection shared() {
-            return lead == null ? null : lead.roomBehind();
+            return lead == null || lead.node != node ? null : lead.roomBehind();
         }
 
         @Override
@@ -485,7 +511,7 @@ final class Call {
             dispatcher.raceBudget().onServed(request.body().length(), node.backlogMs());
             String next = nextNode();
             if (next != null && policy.spreads()) {
-                route.follow(next);
+                route.follow(next, stripe);
             }
             for (Attempt overtaken : open) {
                 overtaken.giveUpIn(dispatcher, LOSER_TIMEOUT_MS + 10 * allowanceMs);
@@ -513,6 +539,7 @@ final class Call {
             }
             node.onSilent();
             lastProblem = reason;
+            isStriped = false;
             mayBeApplied |= mayHaveArrived;
             if (open.isEmpty() && route.leadsNowhere(tried)) {
                 giveUp("no node could be reached: " + reason);

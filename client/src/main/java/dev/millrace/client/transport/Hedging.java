@@ -35,15 +35,15 @@ public final class Hedging {
 
     /** After this long its node is asked whether it runs. That is cheap, so a fifth of the replies or so may take longer. */
     public long doubtMs() {
-        return Math.max(
-                LEAST_DELAY_MS / 2, Math.min(GREATEST_DELAY_MS, (long) (USUAL_REPLIES_TO_DOUBT * Math.min(usualReplyMs, steadyReplyMs))));
+        return Math.max(LEAST_DELAY_MS / 2, Math.min(GREATEST_DELAY_MS, (long)
+                (USUAL_REPLIES_TO_DOUBT * Math.min(usualReplyMs, steadyReplyMs))));
     }
 
     public void onReply(long tookMs, long requestBytes) {
         savedBytes = Math.min(
                 MOST_SAVED_BYTES, savedBytes + (requestBytes + REQUEST_OVERHEAD_BYTES) / SERVED_FOR_EACH_COPIED);
         replies = Math.min(STEADY_OVER_REPLIES, replies + 1);
-        steadyReplyMs += (Math.min(tookMs, 2 * steadyReplyMs + 1) - steadyReplyMs) / replies;
+        steadyReplyMs += (Math.min((double) tookMs, 2 * steadyReplyMs + 1) - steadyReplyMs) / replies;
         // The cap lets lasting slowness raise the delay, but not one stall.
         usualReplyMs += (Math.min(tookMs, delayMs()) - usualReplyMs) / Math.min(REPLIES_REMEMBERED, replies);
     }

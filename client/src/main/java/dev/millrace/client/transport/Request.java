@@ -38,11 +38,12 @@ public record Request(
      *
      * @param follows it will go to the node that the reply names
      * @param waits it would send the request again after a 429
+     * @param isStriped see {@link Stripes}
      * @param witness see {@link Witness}
      * @param ageMs how long the request has waited, or 0 if that is not told
      */
-    record Habits(boolean follows, boolean waits, long witness, long ageMs) {
-        static final Habits NONE = new Habits(false, false, Witness.NONE, 0);
+    record Habits(boolean follows, boolean waits, boolean isStriped, long witness, long ageMs) {
+        static final Habits NONE = new Habits(false, false, false, Witness.NONE, 0);
     }
 
     public static final String SUBSCRIBE_PATH = "/v1/subscribe";
@@ -129,6 +130,9 @@ public record Request(
         }
         if (habits.follows()) {
             headers.add("Follows-Next-Node", "true");
+        }
+        if (habits.isStriped()) {
+            headers.add(Pipelining.STRIPED, "true");
         }
         if (habits.witness() != Witness.NONE) {
             headers.add(Hindsight.WITNESS, Long.toString(habits.witness()));

@@ -17,6 +17,7 @@ public final class Route {
     private final List<Node> nodes;
     private final int standIn;
     private final Turns turns = new Turns();
+    private final Stripes stripes;
     private Node home;
     /** Where it goes while its home is unfit. */
     private @Nullable Node refuge;
@@ -27,6 +28,7 @@ public final class Route {
     Route(Dispatcher dispatcher, List<Node> nodes, int turn, int standInTurn) {
         this.dispatcher = dispatcher;
         this.nodes = nodes;
+        stripes = new Stripes(nodes.size());
         home = nodes.get(Math.floorMod(turn, nodes.size()));
         standIn = Math.floorMod(standInTurn, nodes.size());
     }
@@ -52,6 +54,16 @@ public final class Route {
         return nowMs - givenAtMs;
     }
 
+    Stripes stripes() {
+        return stripes;
+    }
+
+    /** The further home whose turn it is, or null if it is the first's. */
+    @Nullable
+    Node nextStripe() {
+        return stripes.deal(node -> node != home && isSteady(node), isTaken -> withTime(isTaken.or(home::equals)));
+    }
+
     Turns turns() {
         return turns;
     }
@@ -75,19 +87,22 @@ public final class Route {
                 && !excluded.test(refuge)) {
             return refuge;
         }
+        Node rival = withTime(excluded);
+        refuge = rival == null ? refuge : rival;
+        return rival;
+    }
+
+    /** One that has just served this client goes first, since it is warm. */
+    private @Nullable Node withTime(Predicate<Node> excluded) {
         Predicate<Node> suits = node -> isSteady(node)
                 && !node.stalls().isWatched()
                 && node.backlogMs() <= RaceBudget.MOST_BACKLOG_MS
                 && !excluded.test(node);
         long sinceMs = Dispatcher.nowMs() - 2 * dispatcher.hedging().delayMs();
-        Node rival = dispatcher
+        Node warm = dispatcher
                 .servers()
                 .find(standIn, suits.and(node -> node.service().hasServedSince(sinceMs) && nodes.contains(node)));
-        if (rival == null) {
-            rival = healthiest(suits.negate());
-        }
-        refuge = rival == null ? refuge : rival;
-        return rival;
+        return warm != null ? warm : healthiest(suits.negate());
     }
 
     private static boolean isSteady(Node node) {
@@ -173,8 +188,12 @@ public final class Route {
         return knowsNamedNodes;
     }
 
-    /** Makes the node that a reply named the home. Only a node that the user gave is ever sent anything. */
-    void follow(String address) {
+    /**
+     * Makes the node that a reply named the home. Only a node that the user gave is ever sent anything.
+     *
+     * @param stripe the further home that it is to replace, or null for the first
+     */
+    void follow(String address, @Nullable Node stripe) {
         if (address.equals(home.address())) {
             return;
         }
@@ -187,7 +206,9 @@ public final class Route {
             return;
         }
         dispatcher.probeIfDue(named);
-        if (isSteady(named)) {
+        if (isSteady(named) && stripe != null) {
+            stripes.move(stripe, named);
+        } else if (isSteady(named) && !stripes.has(named, Dispatcher.nowMs())) {
             refuge = refuge == named ? home : refuge;
             home = named;
         }

@@ -121,6 +121,16 @@ final class CheckedSession implements Session {
     }
 
     @Override
+    public void noteStripe(ProducerNumber number) {
+        var unused = checked(
+                () -> {
+                    node.noteStripe(Objects.requireNonNull(own(number)));
+                    return CompletableFuture.completedFuture(null);
+                },
+                Role.INGEST);
+    }
+
+    @Override
     public void noteAge(String stream, long ageMs) {
         var unused = checked(
                 () -> {

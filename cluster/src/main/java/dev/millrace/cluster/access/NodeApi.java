@@ -49,6 +49,9 @@ public interface NodeApi {
     /** Rows are about to come that have waited so long at their writer. If the stream had a stall meanwhile, they are its backlog. */
     void noteAge(String stream, long ageMs);
 
+    /** The request that is about to come is one of those that its producer deals over several nodes. */
+    void noteStripe(ProducerNumber number);
+
     /** Takes the last {@code accepted_at} that a writer was given. If this log never had that tick, it tells of the loss and gives its stretch. */
     CompletableFuture<Optional<Gap>> hearWitness(long acceptedAt);
 

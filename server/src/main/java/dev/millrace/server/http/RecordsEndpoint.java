@@ -6,6 +6,7 @@ import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Hindsight;
 import dev.millrace.records.Limits;
 import dev.millrace.records.MillraceException;
+import dev.millrace.records.Pipelining;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.wire.Bytes;
 import io.netty.util.AsciiString;
@@ -23,6 +24,7 @@ record RecordsEndpoint(Session node, String stream, boolean followsAdvice, Execu
     private static final AsciiString WITNESS = AsciiString.cached(Hindsight.WITNESS);
     private static final AsciiString AGE = AsciiString.cached(Hindsight.AGE);
     private static final AsciiString LOST_SINCE = AsciiString.cached(Hindsight.LOST_SINCE);
+    private static final AsciiString STRIPED = AsciiString.cached(Pipelining.STRIPED);
     private static final AsciiString FOLLOWS_NEXT_NODE = AsciiString.cached("Follows-Next-Node");
 
     static Call ingest(Request request) {
@@ -36,12 +38,16 @@ record RecordsEndpoint(Session node, String stream, boolean followsAdvice, Execu
                             request.name(),
                             Requests.count(Hindsight.AGE, request.headers().get(AGE)));
         }
+        boolean isStriped = request.headers().containsValue(STRIPED, "true", true);
+        if (isStriped && head.number() != null) {
+            request.node().noteStripe(head.number());
+        }
         if (request.headers().contains(WITNESS)) {
             return endpoint.callFor(
                     head, Requests.count(Hindsight.WITNESS, request.headers().get(WITNESS)));
         }
         Call call = endpoint.callFor(head);
-        return !hasAge && IngestHead.statesOnlyNumbers(request.headers(), request.url())
+        return !hasAge && !isStriped && IngestHead.statesOnlyNumbers(request.headers(), request.url())
                 ? call.repeatedBy(number -> endpoint.callFor(new IngestHead(number, head.formatOfRows())))
                 : call;
     }

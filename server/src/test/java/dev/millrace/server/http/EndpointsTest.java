@@ -58,6 +58,16 @@ class EndpointsTest extends HttpFixture {
     }
 
     @Test
+    void eachStripedRequestIsToldOfThoughItsHeadRepeats() throws Exception {
+        for (int sequence = 5; sequence < 9; sequence++) {
+            client.request(
+                    INGEST, "k\n1\n", CSV, "Producer-Id: p", "Producer-Seq: " + sequence, "Producer-Striped: true");
+            assertIngests(RecordFormat.CSV, sequence, null);
+        }
+        assertThat(node.stripes).containsExactly(5L, 6L, 7L, 8L);
+    }
+
+    @Test
     void aRequestMayNameTheNumberThatItFollows() throws Exception {
         client.request(INGEST, "k\n1\n", CSV, "Producer-Id: p", "Producer-Seq: 7", "Producer-After: 5");
         assertIngests(RecordFormat.CSV, 7, new Condition.After(5, null, null));

@@ -57,6 +57,7 @@ final class FakeNode implements Session, Gate {
     volatile Client client = Client.UNKNOWN;
 
     final List<Long> ages = new CopyOnWriteArrayList<>();
+    final List<Long> stripes = new CopyOnWriteArrayList<>();
     final List<String> refusedStreams = new CopyOnWriteArrayList<>();
     static final Schema SCHEMA = new Schema(
             List.of(
@@ -353,6 +354,11 @@ final class FakeNode implements Session, Gate {
     @Override
     public CompletableFuture<List<AuditEntry>> audit(long from) {
         throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void noteStripe(ProducerNumber number) {
+        stripes.add(number.sequence());
     }
 
     @Override

@@ -1,10 +1,9 @@
 package dev.millrace.simulator.storm;
 
-import java.util.function.Consumer;
-import dev.millrace.client.transport.Stalls;
-import dev.millrace.client.transport.RaceBudget;
 import dev.millrace.client.transport.Hedging;
+import dev.millrace.client.transport.RaceBudget;
 import dev.millrace.client.transport.Service;
+import dev.millrace.client.transport.Stalls;
 import dev.millrace.client.transport.Turns;
 import dev.millrace.simulator.world.World;
 import java.util.ArrayList;
@@ -14,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -69,7 +69,9 @@ final class ModelClient {
         }
 
         void lookForStall() {
-            if (health == Health.WELL && world.nowMs() - heardAtMs >= Stalls.PROBE_GAP_MS && stalls.claimProbe(world.nowMs())) {
+            if (health == Health.WELL
+                    && world.nowMs() - heardAtMs >= Stalls.PROBE_GAP_MS
+                    && stalls.claimProbe(world.nowMs())) {
                 countOverdue(probe(found -> {
                     stalls.onProbed(world.nowMs());
                     if (found == Health.SILENT) {

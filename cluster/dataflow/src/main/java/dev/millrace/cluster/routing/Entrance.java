@@ -24,6 +24,7 @@ import dev.millrace.records.Ack;
 import dev.millrace.records.Condition;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
+import dev.millrace.records.Pipelining;
 import dev.millrace.records.Priority;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.wire.Bytes;
@@ -119,6 +120,14 @@ public final class Entrance {
         route(request, FROM_CLIENT, reply);
     }
 
+    /** See {@link dev.millrace.cluster.access.NodeApi#noteStripe}. */
+    public void noteStripe(ProducerNumber number) {
+        Producer producer = ticks.view().ordersFollowers() ? producers.of(number) : null;
+        if (producer != null) {
+            producer.noteStripe(number.sequence());
+        }
+    }
+
     /** See {@link dev.millrace.cluster.access.NodeApi#nextNode}. Safe from any thread. */
     public @Nullable String nextNode(ProducerNumber number, boolean follows) {
         return producers.nextNode(number, follows);
@@ -175,6 +184,7 @@ public final class Entrance {
         private final Pipeline.@Nullable Place place;
         private final CompletableFuture<Ack> reply;
         private final Router.Job job;
+        private final boolean isStriped;
         private @Nullable Advice heard;
 
         Arrival(Leg leg, Ingest request, CompletableFuture<Ack> reply) {
@@ -188,6 +198,11 @@ public final class Entrance {
             if (producer != null) {
                 producer.hearTag(leg.tag());
             }
+            isStriped = producer != null
+                    && number != null
+                    && producer.isStriped(number.sequence())
+                    && leg.hops() == 0
+                    && request.body().length() >= Pipelining.LEAST_STRIPED_BYTES;
             boolean followsAnother = number != null && number.after().isPresent();
             job = new Router.Job(
                     producer == null ? leg.tag() : producer.tag(),
@@ -215,7 +230,10 @@ public final class Entrance {
 
         /** Only a client's requests pass each other. While one waits for a request that its client has yet to send, it is not held up here. */
         void begin(Ingest request) {
-            if (place != null && place.isEarly() && leg.hops() == 0) {
+            if (place != null && place.isEarly() && isStriped) {
+                place.goAhead();
+                joinLine(request);
+            } else if (place != null && place.isEarly() && leg.hops() == 0) {
                 hold(request, place::afterArrival, () -> joinLine(request));
             } else {
                 joinLine(request);
@@ -278,8 +296,9 @@ public final class Entrance {
             return new Way(moved.isOnItsWayOut() ? takerOf(moved) : null, Reason.HOME, clock.steadyMs());
         }
 
+        /** Stripes would only be gathered again. */
         private void seekBetterHome(Producer taken) {
-            if (!costsAHop(taken) || !router.isHomeEnough(taken.tag(), taken.sendsLittle())) {
+            if (!isStriped && (!costsAHop(taken) || !router.isHomeEnough(taken.tag(), taken.sendsLittle()))) {
                 taken.seekHome(router, false);
             }
         }
@@ -312,6 +331,7 @@ public final class Entrance {
 
         private boolean mayPass(Ingest request) {
             return ticks.self() != null
+                    && (!isStriped || local.isDiskFull())
                     && leg.hops() < MOST_HOPS
                     && request.body().length() <= LARGEST_PASSED_BYTES;
         }

@@ -92,6 +92,10 @@ final class Pipeline {
         private final List<Watcher> watchers = new ArrayList<>(0);
         private Stage stage = Stage.ARRIVED;
         private @Nullable Place before;
+
+        /** The nearest request, of this one and those that it follows here, that {@linkplain #goAhead goes ahead}. */
+        private @Nullable Place stray;
+
         private @Nullable Way way;
         private boolean isRefused;
         private boolean followsRefusal;
@@ -108,12 +112,23 @@ final class Pipeline {
                         && after == lastRefused
                         && clock.steadyMs() - refusedAtMs < (wasLastShed ? REFUSAL_UNHEARD_MS : ARRIVAL_PATIENCE_MS);
                 isShed = followsRefusal && wasLastShed;
+                stray = before == null ? null : before.stray;
             }
         }
 
         /** Whether this node has yet to see the request that it follows. */
         boolean isEarly() {
             return before == null && !followsRefusal && number.after().orElse(NONE) > highestAcknowledged;
+        }
+
+        /** For an early request: it is copied without waiting for the one that it follows, and the leader puts them in order. */
+        void goAhead() {
+            stray = this;
+        }
+
+        @Override
+        public boolean goesAlone() {
+            return stray != null && stray.stage != Stage.ANSWERED;
         }
 
         boolean followsUnrouted() {
@@ -130,6 +145,7 @@ final class Pipeline {
             Consumer<Place> onArrival = arrived -> {
                 patience.cancel();
                 before = arrived;
+                stray = arrived.stray;
                 loop.execute(task);
             };
             expected = writable(expected);
@@ -197,6 +213,7 @@ final class Pipeline {
             }
             isRefused = !isAcknowledged;
             before = null;
+            stray = null;
             reach(Stage.ANSWERED);
         }
 

@@ -123,6 +123,7 @@ final class Producers {
         private int lastTagRead = UNSEEN;
         private long seenAtMs;
         private long movedAtMs;
+        private long stripedThrough = -1;
         private long reviewAtMs;
 
         private Producer(String id) {
@@ -140,6 +141,15 @@ final class Producers {
 
         boolean sendsLittle() {
             return !isSizeable;
+        }
+
+        void noteStripe(long sequence) {
+            stripedThrough = Math.max(stripedThrough, sequence);
+        }
+
+        /** Its client has chosen this node for the request, as one of several. */
+        boolean isStriped(long sequence) {
+            return sequence <= stripedThrough;
         }
 
         boolean follows() {

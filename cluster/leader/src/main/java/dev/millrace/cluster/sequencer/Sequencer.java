@@ -71,6 +71,7 @@ public final class Sequencer implements Root {
     private final Timekeeper timekeeper;
     private BiConsumer<Integer, Runnable> ifAllSpeak = (level, then) -> then.run();
     private final Cadence cadence;
+    private final Followers followers;
     private final StepWitness stepWitness;
     private final TableLoads tableLoads;
     private final MemoryAccount.Share.Holding textsAndReplies;
@@ -99,6 +100,7 @@ public final class Sequencer implements Root {
         agreedClock = new AgreedClock(environment.clock(), environment.address());
         timekeeper = new Timekeeper(environment.clock());
         cadence = new Cadence(state.view()::tickPeriodMs);
+        followers = new Followers(state::isPast);
         stepWitness = new StepWitness(state.view());
         textsAndReplies = environment.memory().share(MemoryUse.CATALOG).newHolding();
         tableLoads = new TableLoads(
@@ -337,7 +339,10 @@ public final class Sequencer implements Root {
         isFirstProposal = false;
         hasDoubted = false;
         control.decide(raft, lastTime(), time, decisions);
-        Map<WaitingEnvelopes.Name, Envelope> due = waiting.take(envelope -> !state.holdsUp(envelope.submission()));
+        Map<WaitingEnvelopes.Name, Envelope> due = followers.arrange(
+                waiting.take(envelope -> !state.holdsUp(envelope.submission())),
+                environment.clock().steadyMs(),
+                waiting::add);
         stepWitness.review(due.values(), time, shownMs, decisions::add);
         MemoryAccount.Share catalog = environment.memory().share(MemoryUse.CATALOG);
         due.replaceAll((name, envelope) -> tableLoads.judge(envelope, time));

@@ -187,6 +187,10 @@ public final class SequencerState {
         hasLostEnd = true;
     }
 
+    boolean isPast(String producerId, long sequence) {
+        return producers.isPast(producerId, sequence);
+    }
+
     boolean isNew(Envelope envelope) {
         return origins.isNew(envelope);
     }

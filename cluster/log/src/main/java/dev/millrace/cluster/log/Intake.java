@@ -6,6 +6,7 @@ import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.runtime.Messenger;
+import dev.millrace.cluster.ticks.StepCounts;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Submission;
@@ -113,6 +114,10 @@ final class Intake {
 
     double parseDelayMs() {
         return parsing.delayMs();
+    }
+
+    StepCounts copyCounts() {
+        return packer.copyCounts();
     }
 
     double copyDelayMs() {
@@ -226,7 +231,11 @@ final class Intake {
                 ticket.memory.resize(
                         Math.max(0, parcel.bytes() - body.length()) + (stamps == null ? 0 : stamps.bytes()));
                 ticket.onParsed.accept(rows.bytes());
-                ticket.turn.await(() -> packer.add(stream, parcel), ticket::fail);
+                ticket.turn.await(
+                        ticket.turn.goesAlone()
+                                ? () -> packer.sendAlone(stream, parcel)
+                                : () -> packer.add(stream, parcel),
+                        ticket::fail);
             };
             DayNumbers.EarlyTime early =
                     format == RecordFormat.BINARY ? null : DayNumbers.earlyTimeIn(stream.schema(), rows);

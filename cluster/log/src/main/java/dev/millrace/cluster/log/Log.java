@@ -12,6 +12,7 @@ import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.runtime.Messenger;
+import dev.millrace.cluster.ticks.StepCounts;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.StreamInfo;
@@ -117,6 +118,11 @@ public final class Log {
     /** How long a batch takes to become durable. */
     public double copyDelayMs() {
         return intake.copyDelayMs();
+    }
+
+    /** The records that the first holders took, and as {@code routedOn} those for which a further one was asked. */
+    public StepCounts copyCounts() {
+        return intake.copyCounts();
     }
 
     /** For a node that is in no cluster yet. They are consecutive. */

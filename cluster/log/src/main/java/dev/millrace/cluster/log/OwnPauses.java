@@ -1,7 +1,7 @@
 package dev.millrace.cluster.log;
 
-import dev.millrace.cluster.runtime.PeerHealth;
 import dev.millrace.cluster.runtime.Clock;
+import dev.millrace.cluster.runtime.PeerHealth;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
@@ -56,7 +56,9 @@ public final class OwnPauses {
 
     /** How long a task may well have to wait, on a host that keeps standing still. Otherwise it is 0. */
     public long likelyStallMs() {
-        return usualWaitMs < LEAST_ROBBED_WAIT_MS ? 0 : (long) (PeerHealth.STUCK_MS * usualWaitMs / LEAST_ROBBED_WAIT_MS);
+        return usualWaitMs < LEAST_ROBBED_WAIT_MS
+                ? 0
+                : (long) (PeerHealth.STUCK_MS * usualWaitMs / LEAST_ROBBED_WAIT_MS);
     }
 
     /** Since this start was admitted. */

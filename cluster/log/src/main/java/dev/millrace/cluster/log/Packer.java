@@ -6,6 +6,7 @@ import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.Slowest;
+import dev.millrace.cluster.ticks.StepCounts;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.BatchId;
 import dev.millrace.cluster.view.Member;
@@ -17,6 +18,7 @@ import dev.millrace.records.Ack;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Invariants;
 import dev.millrace.records.MillraceException;
+import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.Watermark;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
@@ -87,10 +89,11 @@ final class Packer {
     private record ClosedBatch(
             StreamInfo stream,
             Bytes rows,
+            int rowCount,
             List<Submission.Request> requests,
             List<ParsedRequest.Answer> answers,
             boolean followsOthers,
-            Function<Submission.SyncedBatch, Submission> withStamps,
+            Function<Submission.SyncedBatch, Submission> wrap,
             long openedAtMs,
             long closedAtMs,
             long forTickMs) {
@@ -116,6 +119,8 @@ final class Packer {
     private long nextTickMs;
 
     private long lastNumber;
+    private long rowsCopiedAsChosen;
+    private long rowsRaced;
 
     Packer(Environment environment, Ticks ticks, Copier copier) {
         this.loop = environment.loop();
@@ -123,6 +128,10 @@ final class Packer {
         this.ticks = ticks;
         this.copier = copier;
         this.slowest = environment.timings().slowest();
+    }
+
+    StepCounts copyCounts() {
+        return new StepCounts("copy", rowsCopiedAsChosen, rowsRaced, 0);
     }
 
     void setFullBytes(long bytes) {
@@ -155,6 +164,19 @@ final class Packer {
             openByStream.remove(stream.id());
             send(batch, ANY_TICK);
         }
+    }
+
+    /** For a request that follows another. It waits for no round. */
+    void sendAlone(StreamInfo stream, ParsedRequest parcel) {
+        OpenBatch alone = new OpenBatch(stream, clock.steadyMs());
+        alone.add(parcel);
+        ProducerNumber number = Objects.requireNonNull(parcel.request().number());
+        send(close(
+                alone,
+                ANY_TICK,
+                stampsOf(alone)
+                        .andThen(batch -> new Submission.Follower(
+                                number.producerId(), number.after().orElseThrow(), batch))));
     }
 
     /** A request that was applied before gets its first reply, whatever stands in its way now. */
@@ -192,6 +214,10 @@ final class Packer {
     }
 
     private void send(OpenBatch batch, long forTickMs) {
+        send(close(batch, forTickMs, stampsOf(batch)));
+    }
+
+    private ClosedBatch close(OpenBatch batch, long forTickMs, Function<Submission.SyncedBatch, Submission> wrap) {
         List<ParsedRequest.Answer> answers = new ArrayList<>(batch.parcels.size());
         List<Submission.Request> requests = new ArrayList<>(batch.parcels.size());
         boolean followsOthers = false;
@@ -200,16 +226,17 @@ final class Packer {
             requests.add(parcel.request());
             followsOthers |= followsAnother(parcel.request());
         }
-        send(new ClosedBatch(
+        return new ClosedBatch(
                 batch.stream,
                 batch.joinRows(),
+                batch.rows,
                 requests,
                 answers,
                 followsOthers,
-                stampsOf(batch),
+                wrap,
                 batch.openedAtMs,
                 clock.steadyMs(),
-                forTickMs));
+                forTickMs);
     }
 
     private void send(ClosedBatch batch) {
@@ -229,8 +256,10 @@ final class Packer {
                 new Copy(id, streamId, batch.stream.retentionMs(), deadline, batch.rows),
                 durable -> {
                     long copiedAtMs = clock.steadyMs();
+                    rowsRaced += durable.wasRaced() ? batch.rowCount : 0;
+                    rowsCopiedAsChosen += durable.wasRaced() ? 0 : batch.rowCount;
                     slot.submit(() -> ticks.submit(
-                            batch.withStamps.apply(new Submission.SyncedBatch(
+                            batch.wrap.apply(new Submission.SyncedBatch(
                                     new Submission.DurableBatch(
                                             id, streamId, schemaVersion, durable.holders(), batch.requests, deadline),
                                     durable.syncedBy())),

@@ -9,4 +9,9 @@ public interface Turn {
 
     /** Calls exactly one of the two, on the loop. */
     void await(Runnable pack, Consumer<MillraceException> refuse);
+
+    /** Whether the leader may have to hold it back for a request at another node. No other request must then share its batch. */
+    default boolean goesAlone() {
+        return false;
+    }
 }

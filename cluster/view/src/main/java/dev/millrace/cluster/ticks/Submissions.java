@@ -141,7 +141,9 @@ final class Submissions {
     }
 
     private static boolean isBatch(Submission submission) {
-        return submission instanceof Submission.SyncedBatch || submission instanceof Submission.StampedBatch;
+        return submission instanceof Submission.SyncedBatch
+                || submission instanceof Submission.StampedBatch
+                || submission instanceof Submission.Follower;
     }
 
     boolean isEmpty() {

@@ -146,6 +146,11 @@ public final class ClusterView {
                 .toList();
     }
 
+    /** Whether the leader takes a {@link Submission.Follower}. */
+    public boolean ordersFollowers() {
+        return follows(Edition.NINTH);
+    }
+
     /** Before this, a stream waits for every node. */
     public boolean waitsOnlyForServingNodes() {
         return follows(Edition.NINTH);

@@ -47,7 +47,8 @@ public sealed interface Submission
                 Submission.Consent,
                 Submission.NodeHeldUp,
                 Submission.LandingLate,
-                Submission.Witness {
+                Submission.Witness,
+                Submission.Follower {
     /** Changes nothing. Its receipt is a tick that was committed after it was made. */
     record Barrier() implements Submission {}
 
@@ -76,6 +77,12 @@ public sealed interface Submission
      * @param medians for each, its {@link dev.millrace.engine.time.Stamps#tailMedian}
      */
     record StampedBatch(SyncedBatch synced, long[] senders, long[] medians) implements Submission {}
+
+    /**
+     * From the ninth edition. A synced or stamped batch of one request, which follows a request that another node may be submitting. The leader
+     * unwraps it once it has proposed that one, so it is never stored.
+     */
+    record Follower(String producerId, long after, Submission batch) implements Submission {}
 
     /** Asks about a numbered request of records that its node cannot take now. The outcome is {@link Outcome.Logged} if it is a repeat. */
     record Recall(int streamId, ProducerNumber number, long digest) implements Submission {}

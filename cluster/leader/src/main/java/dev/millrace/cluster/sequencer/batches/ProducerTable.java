@@ -230,7 +230,7 @@ public final class ProducerTable {
     }
 
     /** Whether that request is in the log, or is too old ever to enter it. */
-    boolean isPast(String producerId, long sequence) {
+    public boolean isPast(String producerId, long sequence) {
         Producer producer = producers.get(producerId);
         if (producer == null) {
             return false;

@@ -46,8 +46,9 @@ public final class Copier {
      * @param holders the ids to name in the log, with this node first
      * @param syncedBy the incarnations of those that have synced
      * @param awaited the address of the holder that was heard last
+     * @param wasRaced a further holder was asked
      */
-    public record Durable(int[] holders, int[] syncedBy, String awaited) {}
+    public record Durable(int[] holders, int[] syncedBy, String awaited, boolean wasRaced) {}
 
     private final Loop loop;
     private final Clock clock;
@@ -125,6 +126,7 @@ public final class Copier {
         private final List<String> inquired = new ArrayList<>(0);
         private Loop.Timer timer = () -> {};
         private boolean isSynced;
+        private boolean wasRaced;
         private String lastHeard = "";
 
         Attempt(Member self, Copy copy, Consumer<Durable> onDurable, Consumer<MillraceException> onFailure) {
@@ -214,7 +216,7 @@ public final class Copier {
             for (int i = 0; i < syncedBy.length; i++) {
                 syncedBy[i] = synced.get(i).incarnation();
             }
-            onDurable.accept(new Durable(holders(), syncedBy, lastHeard));
+            onDurable.accept(new Durable(holders(), syncedBy, lastHeard, wasRaced));
             return true;
         }
 
@@ -283,6 +285,7 @@ public final class Copier {
             if (next == null || !(evenIfSlow || choice.isPrompt(next))) {
                 return false;
             }
+            wasRaced = true;
             tried.add(next);
             send(List.of(next));
             return true;
