@@ -65,6 +65,7 @@ public final class RunningNode implements AutoCloseable {
     private final FileDisk disk;
     private final StackedPool computePool;
     private final StackedPool diskPool;
+    private final StackedPool logPool;
     private final NettyLoop loop;
     private final HttpServer http;
     private final List<EventLoopGroup> loops = new ArrayList<>();
@@ -88,6 +89,7 @@ public final class RunningNode implements AutoCloseable {
         // long statement.
         computePool = Pools.newComputePool("cpu", Math.max(2, 2 * cores - 1), onFailure);
         diskPool = Pools.newPool("disk", diskThreadsFor(memory), onFailure);
+        logPool = Pools.newPool("disk-log", Environment.LOG_THREADS, onFailure);
         loop = new NettyLoop(own(Sockets.newLoops("loop", 1)).next(), onFailure);
         NettyLoop bulkLoop = cores == 1
                 ? loop
@@ -114,7 +116,8 @@ public final class RunningNode implements AutoCloseable {
                         clock,
                         new GivingWay(new ThreadUse(loop, clock, cores), LockSupport::parkNanos),
                         2 * memory.indivisiblePieceBytes()),
-                diskPool);
+                diskPool,
+ logPool);
         loop.execute(() -> {
             Node made =
                     new Node(environment, config.toOptions(means.shardBudget(), means.dealsEverything()), receivers);
@@ -192,7 +195,7 @@ public final class RunningNode implements AutoCloseable {
         long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(5);
         do {
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(5));
-        } while (!diskPool.isIdle() && System.nanoTime() - deadlineNanos < 0);
+        } while (!(diskPool.isIdle() && logPool.isIdle()) && System.nanoTime() - deadlineNanos < 0);
     }
 
     /** They mostly wait, so even one core needs many, or the logs' syncs would queue behind others. But each has megabytes of buffers. */

@@ -42,7 +42,7 @@ final class CostlySteps implements Executor, Clock {
                 this,
                 plain.cpuCount(),
                 plain.background(),
-                plain.io());
+                plain.io(), plain.logIo());
     }
 
     @Override

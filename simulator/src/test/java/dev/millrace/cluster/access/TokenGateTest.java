@@ -79,7 +79,7 @@ final class TokenGateTest {
                 real.cpu(),
                 real.cpuCount(),
                 real.background(),
-                real.io());
+                real.io(), real.logIo());
     }
 
     /** Of a cluster with one node, which takes any token that it is given. */

@@ -242,7 +242,7 @@ final class Leadership {
             return true;
         }
         long repliedAtMs = leader.getFollowerState(seat).responseTimestamp() / PatientClock.LIBRARY_SPEEDUP;
-        return clock.nowMs() - repliedAtMs < SUPPORT_MS + storage.syncAllowanceMs();
+        return clock.nowMs() - repliedAtMs < SUPPORT_MS + storage.leadersAllowanceMs();
     }
 
     private boolean keepsUp(Seat seat) {

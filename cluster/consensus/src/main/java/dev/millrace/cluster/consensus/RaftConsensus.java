@@ -79,7 +79,7 @@ public final class RaftConsensus implements Consensus {
         peers = new Peers(environment, messenger);
         lost = new LostVoters(environment, messenger, this::contacts);
         blockedElection = new BlockedElection(environment.clock(), messenger, this::contacts);
-        diskQueue = environment.newIoQueue();
+        diskQueue = environment.newLogIoQueue();
         host = new Voter.Host(environment, messenger, peers, lost, blockedElection, diskQueue, state, tuning);
         messenger.on(RaftGreeting.class, this::onGreeting);
         messenger.on(RaftEnvelope.class, this::onEnvelope);

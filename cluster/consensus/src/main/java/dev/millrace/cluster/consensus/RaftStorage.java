@@ -1,5 +1,6 @@
 package dev.millrace.cluster.consensus;
 
+import dev.millrace.cluster.runtime.SlowSyncs;
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Loop;
@@ -34,6 +35,7 @@ final class RaftStorage implements RaftStore {
 
     private final Loop loop;
     private final Clock clock;
+    private final SlowSyncs slowSyncs;
     private final RaftFiles files;
     private final WorkQueue logQueue;
     private final WorkQueue snapshotQueue;
@@ -41,6 +43,7 @@ final class RaftStorage implements RaftStore {
     private final ArrayDeque<Batch> unsynced = new ArrayDeque<>();
     private final AtomicReference<@Nullable LoadedSnapshot> unsaved = new AtomicReference<>();
     private long lastSyncMs;
+    private long syncBeganAtMs;
     private boolean complete;
     private boolean restored;
     private boolean completeOnDisk;
@@ -70,6 +73,7 @@ final class RaftStorage implements RaftStore {
         completeOnDisk = complete && !restored;
         loop = environment.loop();
         clock = environment.clock();
+        slowSyncs = environment.diskAccount().slowSyncs();
         snapshotQueue = environment.newIoQueue();
         this.logQueue = logQueue;
         this.files = files;
@@ -112,6 +116,14 @@ final class RaftStorage implements RaftStore {
     /** What a timeout should add for the syncs in a request and its reply, if other disks are as slow as this one. */
     long syncAllowanceMs() {
         return SYNCS_PER_ROUND_TRIP * lastSyncMs;
+    }
+
+    /** The same for a leader, which loses little by waiting. It counts the sync under way, since the first slow one has yet to be timed. */
+    long leadersAllowanceMs() {
+        long underWayMs = unsynced.isEmpty() || !unsynced.element().sealed ? 0 : clock.steadyMs() - syncBeganAtMs;
+        return Math.max(
+                slowSyncs.allowanceMs(clock.steadyMs()),
+                SYNCS_PER_ROUND_TRIP * Math.max(lastSyncMs, Math.min(underWayMs, MAX_ALLOWED_SYNC_MS)));
     }
 
     /** Saves this voter's own snapshot beside the log's writes, and then trims the log. One that has been overtaken is skipped. */
@@ -238,6 +250,7 @@ final class RaftStorage implements RaftStore {
         }
         Batch batch = unsynced.element();
         batch.sealed = true;
+        syncBeganAtMs = clock.steadyMs();
         logQueue.submit(
                 () -> {
                     if (batch.installed != null) {
@@ -255,6 +268,7 @@ final class RaftStorage implements RaftStore {
             return;
         }
         lastSyncMs = Math.min(tookMs, MAX_ALLOWED_SYNC_MS);
+        slowSyncs.onSynced(tookMs, clock.steadyMs());
         Batch batch = unsynced.remove();
         if (!unsynced.isEmpty()) {
             syncFirst();

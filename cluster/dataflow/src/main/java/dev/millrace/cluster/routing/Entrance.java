@@ -265,7 +265,7 @@ public final class Entrance {
         }
 
         private void route(Ingest request) {
-            if (ticks.silenceMs() >= Ticks.CUT_OFF_MS) {
+            if (ticks.silenceMs() >= ticks.cutOffMs()) {
                 // Before admission, whose 429 would come from an old view, and tell the client to try here again.
                 reply.completeExceptionally(new MillraceException(
                         ErrorCode.UNAVAILABLE,

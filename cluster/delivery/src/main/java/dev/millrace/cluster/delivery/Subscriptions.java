@@ -342,7 +342,7 @@ final class Subscriptions implements Ticks.Listener {
     }
 
     private boolean beat() {
-        boolean cutOff = listening.partOf(ticks.silenceMs()) >= Delivery.CUT_OFF_MS;
+        boolean cutOff = listening.partOf(ticks.silenceMs()) >= ticks.cutOffMs();
         for (OpenSubscription subscription : List.copyOf(open)) {
             if (cutOff) {
                 subscription.fail(new MillraceException(

@@ -143,7 +143,7 @@ final class Intake {
     }
 
     private @Nullable MillraceException refusal(boolean isDerived, Bytes body) {
-        if (ticks.self() != null && ticks.silenceMs() > Ticks.CUT_OFF_MS) {
+        if (ticks.self() != null && ticks.silenceMs() > ticks.cutOffMs()) {
             return new MillraceException(
                     ErrorCode.UNAVAILABLE,
                     "this node has not heard from the sequencer for " + ticks.silenceMs() + " ms; nothing was applied");

@@ -22,6 +22,7 @@ public final class DiskAccount {
     private record Rewrite(long storedBytes, long nextBytes) {}
 
     private final Disk disk;
+    private final SlowSyncs slowSyncs = new SlowSyncs();
     private final long mostReserveBytes;
 
     /** Guarded by this. Only summed. */
@@ -50,6 +51,10 @@ public final class DiskAccount {
         long roomBytes = Math.min(disk.capacityBytes(), Math.max(hadBytes, totalBytes()));
         reserveBytes = reserveFor(roomBytes);
         return roomBytes;
+    }
+
+    public SlowSyncs slowSyncs() {
+        return slowSyncs;
     }
 
     /** The bytes are all that the use has yet to write. */

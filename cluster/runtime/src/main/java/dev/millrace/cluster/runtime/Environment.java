@@ -12,7 +12,8 @@ import java.util.random.RandomGenerator;
  * @param cpu runs computation on {@code cpuCount} threads
  * @param background computation too, shared equally among its queues, with a small share of a CPU that others want
  * @param io runs calls to the disk, several at once
- * @param backgroundIo the same on only some of those threads, so that the logs never wait for one
+ * @param logIo the same on {@link #LOG_THREADS} of its own, so that no acknowledgment waits behind checkpoints and results
+ * @param backgroundIo the same as {@code io}, on only some of its threads
  */
 public record Environment(
         String address,
@@ -26,9 +27,13 @@ public record Environment(
         int cpuCount,
         FairScheduler background,
         Executor io,
+        Executor logIo,
         FairScheduler backgroundIo,
         DiskAccount diskAccount,
         Timings timings) {
+    /** One for the batches, and one for Raft. */
+    public static final int LOG_THREADS = 2;
+
     /** With a new account of the disk, and new timings. */
     public Environment(
             String address,
@@ -41,7 +46,8 @@ public record Environment(
             Executor cpu,
             int cpuCount,
             FairScheduler background,
-            Executor io) {
+            Executor io,
+            Executor logIo) {
         this(
                 address,
                 clock,
@@ -54,6 +60,7 @@ public record Environment(
                 cpuCount,
                 background,
                 io,
+                logIo,
                 new FairScheduler(io, cpuCount == 1 ? 1 : 3, clock),
                 new DiskAccount(disk, memory),
                 new Timings(clock));
@@ -69,6 +76,10 @@ public record Environment(
 
     public WorkQueue newBackgroundIoQueue() {
         return new WorkQueue(backgroundIo.newParty(), loop, timings, Timings.Queue.BACKGROUND);
+    }
+
+    public WorkQueue newLogIoQueue() {
+        return new WorkQueue(logIo, loop, timings, Timings.Queue.DISK);
     }
 
     public WorkQueue newIoQueue() {

@@ -130,6 +130,7 @@ class MessengerTest {
                 1,
                 null,
                 loop,
+                loop,
                 null,
                 null,
                 null));

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.ticks;
 
+import java.util.function.LongSupplier;
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.Definition;
@@ -63,14 +64,16 @@ final class Submissions {
 
     private final Clock clock;
     private final Consumer<List<Envelope>> sendUp;
+    private final LongSupplier syncAllowanceMs;
     private final TreeMap<Long, Pending> pending = new TreeMap<>();
     private @Nullable Integer incarnation;
     private long nextNumber;
     private long batchAtMs = Long.MIN_VALUE / 2;
 
-    Submissions(Clock clock, Consumer<List<Envelope>> sendUp) {
+    Submissions(Clock clock, Consumer<List<Envelope>> sendUp, LongSupplier syncAllowanceMs) {
         this.clock = clock;
         this.sendUp = sendUp;
+        this.syncAllowanceMs = syncAllowanceMs;
     }
 
     void submit(Submission submission, Consumer<Outcome> then) {
@@ -162,7 +165,8 @@ final class Submissions {
             return;
         }
         long nowMs = clock.steadyMs();
-        giveUp(entry -> nowMs > entry.giveUpAtMs);
+        long allowanceMs = syncAllowanceMs.getAsLong();
+        giveUp(entry -> nowMs > entry.giveUpAtMs + allowanceMs);
         if (incarnation == null) {
             return;
         }

@@ -66,7 +66,7 @@ public final class TickLink implements Ticks {
         advancedAtMs = nowMs();
         recent = new RecentTicks(environment.memory().share(MemoryUse.TICKS));
         children = new Children(environment, messenger, view, recent, this::leader);
-        submissions = new Submissions(environment.clock(), this::sendUp);
+        submissions = new Submissions(environment.clock(), this::sendUp, this::syncAllowanceMs);
         ParentChoice choice = new ParentChoice(environment.address(), seeds, root, view, environment.clock());
         parent = new ParentLink(environment, messenger, this, choice, children, submissions);
         uplink = new Uplink(environment, messenger, root, view.topology(), parent::waysUp);
@@ -115,6 +115,15 @@ public final class TickLink implements Ticks {
     @Override
     public long silenceMs() {
         return nowMs() - advancedAtMs;
+    }
+
+    @Override
+    public long cutOffMs() {
+        return CUT_OFF_MS + syncAllowanceMs();
+    }
+
+    private long syncAllowanceMs() {
+        return environment.diskAccount().slowSyncs().allowanceMs(nowMs());
     }
 
     @Override

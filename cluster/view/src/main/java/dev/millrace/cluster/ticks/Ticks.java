@@ -30,6 +30,11 @@ public interface Ticks {
     /** How long ago the view last moved on. */
     long silenceMs();
 
+    /** How long a silence makes this node cut off just now. It is longer while syncs are slow, since each tick waits for the voters'. */
+    default long cutOffMs() {
+        return CUT_OFF_MS;
+    }
+
     void addListener(Listener listener);
 
     /** The tick, if it is among those that this node has in memory. It may be from before the view was replaced. */

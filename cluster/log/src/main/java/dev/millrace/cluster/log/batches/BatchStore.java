@@ -59,7 +59,7 @@ public final class BatchStore {
         });
         account = environment.diskAccount();
         segments = new BatchSegments(environment.disk());
-        writer = environment.newIoQueue();
+        writer = environment.newLogIoQueue();
         reader = environment.newIoQueue();
         unsynced = environment.memory().share(MemoryUse.COPIES);
 
@@ -187,8 +187,10 @@ public final class BatchStore {
         List<Write> group = waiting;
         waiting = new ArrayList<>();
         syncing = true;
+        long beganAtMs = clock.steadyMs();
         changeDisk(() -> writeAndSync(group.stream().map(Write::copy).toList()), () -> {
             syncing = false;
+            account.slowSyncs().onSynced(clock.steadyMs() - beganAtMs, clock.steadyMs());
             syncWaiting();
             for (Write write : group) {
                 unsynced.giveBack(costOf(write.copy()));

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.log.batches;
 
+import dev.millrace.cluster.runtime.SlowSyncs;
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Loop;
@@ -57,6 +58,7 @@ public final class Copier {
     private final HolderChoice choice;
     private final Map<BatchId, Attempt> attempts = new HashMap<>();
     private final StageDelay delay;
+    private final SlowSyncs slowSyncs;
     private long fullUntilMs = Long.MIN_VALUE;
 
     public Copier(Environment environment, Messenger messenger, ClusterView view) {
@@ -64,6 +66,7 @@ public final class Copier {
         this.clock = environment.clock();
         this.messenger = messenger;
         this.view = view;
+        this.slowSyncs = environment.diskAccount().slowSyncs();
         this.delay = new StageDelay(clock);
         this.choice = new HolderChoice(view, clock, messenger.health());
         messenger.on(Copy.CopyWanted.class, (from, wanted) -> {
@@ -253,7 +256,8 @@ public final class Copier {
                     return;
                 }
                 long waitedMs = clock.steadyMs() - startMs;
-                if (waitedMs >= GIVE_UP_MS) {
+                long giveUpMs = GIVE_UP_MS + slowSyncs.allowanceMs(clock.steadyMs());
+                if (waitedMs >= giveUpMs) {
                     finish();
                     onFailure.accept(new MillraceException(
                             ErrorCode.UNAVAILABLE, "too few nodes could store the records; nothing was applied"));
@@ -265,7 +269,7 @@ public final class Copier {
                         .forEach(holder -> inquired.add(holder.address()));
                 messenger.sendAll(inquired, new Copy.CopyInquiry(copy.id(), copy.isBulky()));
                 recruit(isSynced || waitedMs >= TRY_ANYBODY_AFTER_MS);
-                waitFor(Math.min(2 * delayMs, GIVE_UP_MS - waitedMs));
+                waitFor(Math.min(2 * delayMs, giveUpMs - waitedMs));
             });
         }
 

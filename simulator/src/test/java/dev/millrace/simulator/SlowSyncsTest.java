@@ -1,0 +1,36 @@
+package dev.millrace.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.cluster.status.ClusterStatus;
+import dev.millrace.records.Ack;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Every disk becomes slow at once, as when the storage behind them all is in trouble. */
+class SlowSyncsTest {
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void everyRequestIsAcknowledgedUnderOneLeader(int nodes) {
+        Scene scene = new Scene(nodes, "SELECT id FROM s");
+        scene.subscribe(0);
+        scene.world.runFor(5_000);
+        ClusterStatus before = scene.await(scene.node(0).status());
+
+        scene.fleet.hosts().forEach(host -> host.machine().disk().setLatencyMicros(600_000, 0));
+        List<CompletableFuture<Ack>> acks = new ArrayList<>();
+        for (int request = 0; request < 300; request++) {
+            acks.add(scene.ingest(request % nodes, request, 1));
+            scene.world.runFor(100);
+        }
+        scene.world.runFor(10_000);
+
+        assertThat(acks).allMatch(ack -> ack.isDone() && !ack.isCompletedExceptionally());
+        ClusterStatus after = scene.await(scene.node(0).status());
+        assertThat(after.term()).isEqualTo(before.term());
+        assertThat(scene.windows().mapToLong(window -> window.rowCount()).sum()).isEqualTo(acks.size());
+    }
+}
