@@ -85,7 +85,8 @@ final class SelfReport {
                         "combine",
                         parts.dealing.batchesSentDirect(),
                         parts.dealing.batchesDealt(),
-                        parts.reducer.batchesTaken()));
+                        parts.reducer.batchesTaken()),
+ parts.delivery.closeCounts(), parts.delivery.deliverCounts());
         return new NodeReport.Health(
                 ready,
                 parts.log.auditedThrough(),

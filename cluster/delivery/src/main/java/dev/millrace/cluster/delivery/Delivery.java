@@ -1,5 +1,6 @@
 package dev.millrace.cluster.delivery;
 
+import dev.millrace.cluster.ticks.StepCounts;
 import dev.millrace.cluster.results.RecentWrites;
 import dev.millrace.cluster.results.ResultRoom;
 import dev.millrace.cluster.results.ResultStore;
@@ -33,6 +34,7 @@ public final class Delivery {
     private final ResultStore.Host host;
     private final WorkQueue surveys;
     private final Ticks ticks;
+    private final Feeds feeds;
     private final Publisher publisher;
     private final Subscriptions subscriptions;
 
@@ -51,7 +53,7 @@ public final class Delivery {
         surveys = environment.newIoQueue();
         environment.loop().every(SURVEY_MS, this::survey);
         this.ticks = ticks;
-        Feeds feeds = new Feeds(environment, messenger, ticks);
+        feeds = new Feeds(environment, messenger, ticks);
         publisher = new Publisher(environment, messenger, span -> feeds.onSpan(messenger.address(), span));
         subscriptions = new Subscriptions(environment, messenger, ticks, feeds);
         ticks.addListener(subscriptions);
@@ -77,6 +79,14 @@ public final class Delivery {
                     .forEach(name -> ResultStore.delete(name, environment, diskQueue(name, true)));
         });
         survey();
+    }
+
+    public StepCounts closeCounts() {
+        return feeds.counts();
+    }
+
+    public StepCounts deliverCounts() {
+        return subscriptions.counts();
     }
 
     /** See {@link RecentWrites#hogs}. */

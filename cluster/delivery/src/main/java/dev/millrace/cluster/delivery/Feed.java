@@ -33,8 +33,8 @@ final class Feed {
     private static final int WARMED_TOGETHER = 32;
 
     interface Seconds {
-        /** Runs the action, which hands out the feed's windows of the whole second with this end. */
-        void take(Feed feed, long end, Runnable dispatch);
+        /** Runs the action, which hands out the feed's windows of the whole second with this end. The replica was first. */
+        void take(Feed feed, long end, String replica, Runnable dispatch);
     }
 
     private record Early(String replica, ResultSpan span) {}
@@ -173,7 +173,7 @@ final class Feed {
         if (span.to() > position) {
             sources.onFirst(replica);
             if (FeedMessages.endsASecond(shard, position, span.to())) {
-                seconds.take(this, shard.lane().epochStart(span.to()), () -> dispatch(span));
+                seconds.take(this, shard.lane().epochStart(span.to()), replica, () -> dispatch(span));
             } else {
                 dispatch(span);
             }

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.delivery;
 
+import dev.millrace.cluster.ticks.StepCounts;
 import dev.millrace.cluster.delivery.FeedMessages.KeepFollowing;
 import dev.millrace.cluster.delivery.FeedMessages.ResultSpan;
 import dev.millrace.cluster.delivery.FeedMessages.ResultSpans;
@@ -32,6 +33,8 @@ final class Feeds {
     private Map<String, List<ShardId>> leases = Map.of();
     private long renewedAtMs;
     private long lastVersion;
+    private long secondsFromPrimaries;
+    private long secondsFromSpares;
 
     Feeds(Environment environment, Messenger messenger, Ticks ticks) {
         this.environment = environment;
@@ -52,12 +55,20 @@ final class Feeds {
                 shard, id -> new Feed(id, environment, messenger, view, () -> ++lastVersion, this::takeSecond));
     }
 
+    /** The shards' whole seconds that came first from the primary, and from another replica. */
+    StepCounts counts() {
+        return new StepCounts("close", secondsFromPrimaries, secondsFromSpares, 0);
+    }
+
     Gathering gathering() {
         return gathering;
     }
 
     /** Gathering saves writes, so a node that is racing does without it. */
-    private void takeSecond(Feed first, long end, Runnable dispatch) {
+    private void takeSecond(Feed first, long end, String replica, Runnable dispatch) {
+        boolean isPrimary = replica.equals(view.topology().primaryOf(first.shard()));
+        secondsFromPrimaries += isPrimary ? 1 : 0;
+        secondsFromSpares += isPrimary ? 0 : 1;
         gathering.take(
                 races.areOn()
                         || ShardId.allOf(Lane.WHOLE_SECONDS)

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.delivery;
 
+import dev.millrace.cluster.ticks.StepCounts;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Listening;
 import dev.millrace.cluster.runtime.MemoryAccount;
@@ -62,6 +63,8 @@ final class Subscriptions implements Ticks.Listener {
     private int userCount;
 
     private long trackCount;
+    private long firstsBegun;
+    private long secondsBegun;
     private long lastTickTime = Long.MAX_VALUE;
     private boolean slow;
     private boolean shedding;
@@ -198,6 +201,8 @@ final class Subscriptions implements Ticks.Listener {
             awaiting.add(subscription);
         }
         count(subscription, 1);
+        firstsBegun += subscription.isForUser() && !subscription.isSecond() ? 1 : 0;
+        secondsBegun += subscription.isSecond() ? 1 : 0;
         progress.start();
     }
 
@@ -316,6 +321,11 @@ final class Subscriptions implements Ticks.Listener {
                             + Limits.FOLLOWED_QUERIES_PER_NODE + " queries in all; use another node",
                     RETRY_AFTER_MS);
         }
+    }
+
+    /** The users' subscriptions that have begun here: ordinary ones, and second feeds. */
+    StepCounts counts() {
+        return new StepCounts("deliver", firstsBegun, 0, secondsBegun);
     }
 
     boolean takesSeconds() {
