@@ -100,13 +100,18 @@ final class Progress {
     ResultLine reach(long place, long latestEnd) {
         time = Math.max(time, Math.min(latestEnd, clocks().endAt(place)));
         logTime = Math.max(logTime, clocks().logTimeAt(place));
-        List<Cursor> ahead =
+        List<Cursor> ahead = begun.isEmpty() ? List.of() :
                 aheadAmong(begun.stream().filter(track -> track.life().measured() != null));
         begun.clear();
         return line(isMeasured() ? logTime : null, ahead, List.of());
     }
 
     private ResultLine line(@Nullable Long toldLogTime, List<Cursor> ahead, List<String> goingOn) {
+        Map<String, Long> lives = unnamed.isEmpty() ? Map.of() : takeLives();
+        return new ResultLine.Progress(time, toldLogTime, ahead, goingOn, notices.get(), lives, witness.get());
+    }
+
+    private Map<String, Long> takeLives() {
         Map<String, Long> lives = new LinkedHashMap<>();
         for (Track track : unnamed) {
             if (track.tellsLife()) {
@@ -114,7 +119,7 @@ final class Progress {
             }
         }
         unnamed.clear();
-        return new ResultLine.Progress(time, toldLogTime, ahead, goingOn, notices.get(), lives, witness.get());
+        return lives;
     }
 
     private List<Cursor> aheadAmong(Stream<Track> some) {

@@ -33,11 +33,6 @@ import java.util.function.LongConsumer;
 
 /** The subscriptions on this node: how they begin, and what ticks and time do to them. */
 final class Subscriptions implements Ticks.Listener {
-    private static final long PROGRESS_MS = 100;
-
-    /** Most windows end on a tenth of a second. So long after one they are out, and progress is not in their way. */
-    private static final long PROGRESS_PHASE_MS = 70;
-
     private static final long RETRY_AFTER_MS = 1_000;
 
     /** A lone subscription may need this much whatever the share. Ended for it, a slow one would never get past a large window. */
@@ -55,7 +50,7 @@ final class Subscriptions implements Ticks.Listener {
     private final CatalogFollower.Index followers = new CatalogFollower.Index();
     private final Set<OpenSubscription> unsettled = new LinkedHashSet<>();
     private final Set<OpenSubscription> awaiting = new LinkedHashSet<>();
-    private final Pulse progress;
+    private final Beats<OpenSubscription> beats;
     private final Listening listening;
     private final Races races;
 
@@ -78,7 +73,7 @@ final class Subscriptions implements Ticks.Listener {
         reader = new StoredReader(environment, messenger, view, feeds);
         instalments = new Instalments(environment);
         memory = environment.memory().share(MemoryUse.SUBSCRIBERS);
-        progress = new Pulse(environment.loop(), this::untilNextBeatMs, this::beat);
+        beats = new Beats<>(environment.loop(), environment.clock(), this::beat);
         listening = new Listening(environment.clock());
         races = new Races(view.topology(), messenger.headway());
     }
@@ -203,11 +198,12 @@ final class Subscriptions implements Ticks.Listener {
         count(subscription, 1);
         firstsBegun += subscription.isForUser() && !subscription.isSecond() ? 1 : 0;
         secondsBegun += subscription.isSecond() ? 1 : 0;
-        progress.start();
+        beats.add(subscription);
     }
 
     void remove(OpenSubscription subscription) {
         open.remove(subscription);
+        beats.remove(subscription);
         awaiting.remove(subscription);
         unsettled.remove(subscription);
         count(subscription, -1);
@@ -344,16 +340,9 @@ final class Subscriptions implements Ticks.Listener {
                 && 2 * memory.usedBytes() <= memory.limitBytes();
     }
 
-    private long untilNextBeatMs() {
-        long leastMs = PROGRESS_MS / 2;
-        return leastMs
-                + Math.floorMod(
-                        PROGRESS_PHASE_MS - leastMs - environment.clock().wallMs(), PROGRESS_MS);
-    }
-
-    private boolean beat() {
+    private void beat(List<OpenSubscription> due) {
         boolean cutOff = listening.partOf(ticks.silenceMs()) >= ticks.cutOffMs();
-        for (OpenSubscription subscription : List.copyOf(open)) {
+        for (OpenSubscription subscription : due) {
             if (cutOff) {
                 subscription.fail(new MillraceException(
                         ErrorCode.UNAVAILABLE, "this node has had no tick for 2 s; resume on another node"));
@@ -365,6 +354,5 @@ final class Subscriptions implements Ticks.Listener {
                 subscription.contain(subscription::beat);
             }
         }
-        return !open.isEmpty();
     }
 }

@@ -1,5 +1,7 @@
 package dev.millrace.cluster.control;
 
+import dev.millrace.engine.Lane;
+import dev.millrace.cluster.view.Topology;
 import dev.millrace.cluster.consensus.Consensus;
 import dev.millrace.cluster.placement.PlacementController;
 import dev.millrace.cluster.progress.Progress;
@@ -141,7 +143,7 @@ public final class Controllers implements Control {
         progress.review(previousTime, time, decisions::add);
         holdMemory.pace(decisions::add);
         // A review must see what the previous one decided.
-        if (clock.steadyMs() < reviewAtMs || view.time() < lastReviewTime) {
+        if (clock.steadyMs() < reviewAtMs || view.time() < lastReviewTime || closesWindows(previousTime, time)) {
             return;
         }
         reviewAtMs = clock.steadyMs() + REVIEW_GAP_MS;
@@ -160,6 +162,13 @@ public final class Controllers implements Control {
         decisions.clear();
         farewells.sift(made, decisions::add);
         raft.steerVoters(voters.wantedVoters(raft.voters()));
+    }
+
+    /** Among hundreds of nodes a review takes milliseconds, so it leaves such a tick alone, if another will follow at once. */
+    private boolean closesWindows(long previousTime, long time) {
+        return view.topology().isSpacious()
+                && time - previousTime <= Topology.IDLE_TICK_MS
+                && Lane.LONG_PANES.epochStart(time) > previousTime;
     }
 
     /** A fair share of rows on time shows that the others are merely stragglers. It is dated by the view, since this very proposal may jump. */

@@ -54,6 +54,10 @@ final class VoterChoice {
         }
         Member leaving = next.size() == count && count > 0 ? Candidates.worst(next, reports, ownersLast) : null;
         next.remove(leaving);
+        if (leaving != null && !Candidates.needsMending(leaving, next, reports) && !shouldMakeWay(leaving)) {
+            next.add(leaving);
+            return next.stream().map(Member::address).toList();
+        }
         Comparator<Member> quickest =
                 Comparator.comparing(reports::isCold).thenComparing(ownersLast).thenComparing(reports.quickestFirst());
         Member added = Candidates.best(view, next, members, quickest);

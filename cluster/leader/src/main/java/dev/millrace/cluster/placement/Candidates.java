@@ -50,6 +50,11 @@ public final class Candidates {
         return isUnfit(leaving, evidence) || gain > 0 || (gain == 0 && muchLessLoaded);
     }
 
+    /** If not, only its load can speak against its seat, which spares a search of all members. */
+    public static boolean needsMending(Member member, List<Member> group, Evidence evidence) {
+        return isUnfit(member, evidence) || rackmates(member, group) > 0;
+    }
+
     static boolean isUnfit(Member member, Evidence evidence) {
         return !member.isActive() || evidence.silenceMs(member.address()) > REPLACE_AFTER_MS;
     }

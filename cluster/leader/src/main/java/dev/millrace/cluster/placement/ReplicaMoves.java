@@ -159,6 +159,9 @@ final class ReplicaMoves {
             return replicas;
         }
         Member leaving = Candidates.worst(replicas, evidence, loads);
+        if (!Candidates.needsMending(leaving, replicas, evidence) && loads.of(leaving) < 2 * NodeLoads.REPLICA) {
+            return replicas;
+        }
         if (!forLoad
                 && !Candidates.isUnfit(leaving, evidence)
                 && !view.topology().racks().wouldLose(replicas)) {
