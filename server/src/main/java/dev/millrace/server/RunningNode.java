@@ -198,7 +198,7 @@ public final class RunningNode implements AutoCloseable {
         } while (!(diskPool.isIdle() && logPool.isIdle()) && System.nanoTime() - deadlineNanos < 0);
     }
 
-    /** They mostly wait, so even one core needs many, or the logs' syncs would queue behind others. But each has megabytes of buffers. */
+    /** They mostly wait, so even one core needs many, or a checkpoint would queue behind others. But each has megabytes of buffers. */
     private static int diskThreadsFor(MemoryAccount memory) {
         return (int) Math.min(MOST_DISK_THREADS, LEAST_DISK_THREADS + memory.plannedBytes() / BYTES_A_DISK_THREAD);
     }

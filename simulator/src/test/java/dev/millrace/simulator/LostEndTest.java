@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.Node;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
@@ -53,7 +54,10 @@ class LostEndTest {
         int kept = scene.fleet.hosts().indexOf(survivor);
         survivor.machine().disk().setLatencyMicros(200_000, 10);
         List<CompletableFuture<Ack>> acks = new ArrayList<>();
-        for (int id = 0; id < 60; id++) {
+        // It catches up after each sync, so the others must go at a moment when it is behind.
+        ClusterView entry = ((Node) scene.node((kept + 1) % 3)).view();
+        ClusterView survivors = ((Node) scene.node(kept)).view();
+        for (int id = 0; id < 60 || (entry.nextOffset(0) - survivors.nextOffset(0) < 5 && id < 200); id++) {
             acks.add(scene.ingest((kept + 1) % 3, id, 1));
             scene.world.runFor(10);
         }

@@ -2,6 +2,7 @@ package dev.millrace.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import dev.millrace.cluster.status.ClusterStatus;
 import dev.millrace.records.Ack;
 import java.util.ArrayList;
@@ -10,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Every disk becomes slow at once, as when the storage behind them all is in trouble. */
+/** A disk that the cluster cannot do without becomes slow. */
 class SlowSyncsTest {
     @ParameterizedTest
     @ValueSource(ints = {3, 5})
@@ -32,5 +33,22 @@ class SlowSyncsTest {
         ClusterStatus after = scene.await(scene.node(0).status());
         assertThat(after.term()).isEqualTo(before.term());
         assertThat(scene.windows().mapToLong(window -> window.rowCount()).sum()).isEqualTo(acks.size());
+    }
+
+    @Test
+    void aLeaderWaitsForTheDiskOfItsOnlyFollower() {
+        Scene scene = new Scene(3, "SELECT id FROM s");
+        scene.world.runFor(5_000);
+        ClusterStatus before = scene.await(scene.node(0).status());
+        int leader = scene.fleet.hosts().stream().map(Host::address).toList().indexOf(before.leader());
+        scene.machine((leader + 1) % 3).pause();
+        scene.world.runFor(4_000);
+
+        scene.machine((leader + 2) % 3).disk().setLatencyMicros(600_000, 0);
+        for (int request = 0; request < 8; request++) {
+            assertThat(scene.await(scene.ingest(leader, request, 1)).accepted()).isOne();
+        }
+
+        assertThat(scene.await(scene.node(leader).status()).term()).isEqualTo(before.term());
     }
 }

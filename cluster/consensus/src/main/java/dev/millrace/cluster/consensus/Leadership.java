@@ -1,5 +1,7 @@
 package dev.millrace.cluster.consensus;
 
+import java.util.HashSet;
+import java.util.Set;
 import dev.millrace.records.Invariants;
 import dev.millrace.records.wire.Bytes;
 import io.microraft.MembershipChangeMode;
@@ -31,6 +33,10 @@ final class Leadership {
     private static final long NOBODY = 0;
 
     private static final long SUPPORT_MS = 750;
+
+    /** A follower that is still heard from may only be waiting for its disk, and no other leader would get its reply sooner. */
+    private static final long SUPPORT_WHILE_HEARD_MS = 4000;
+
     private static final long HANDOVER_MS = 500;
     private static final int MAX_UNCOMMITTED = 500;
 
@@ -46,6 +52,7 @@ final class Leadership {
     private final Steering steering;
     private final long firstIndex;
     private final Map<Seat, Long> starts = new HashMap<>();
+    private final Set<Seat> uncounted = new HashSet<>();
     private final Map<Seat, Long> admissionIndexes = new HashMap<>();
     private @Nullable Seat successor;
     private long handoverEndsAtMs;
@@ -127,7 +134,7 @@ final class Leadership {
 
     void onBeat() {
         Roster roster = RaftModels.roster(raft.effectiveGroupMembers());
-        boolean supported = roster.voters().stream().filter(this::supports).count() >= roster.majority();
+        boolean supported = roster.voters().stream().filter(seat -> supports(seat) || isSyncing(seat)).count() >= roster.majority();
         if (!supported || (successor != null && clock.nowMs() > handoverEndsAtMs)) {
             resign();
         } else {
@@ -146,6 +153,7 @@ final class Leadership {
             follower.matchIndex(0);
             admissionIndexes.remove(reply.from());
         }
+        uncounted.add(reply.from());
         if (reply.body() instanceof RaftEnvelope.Mismatch mismatch) {
             stepBack(reply.from(), follower, mismatch);
         } else if (reply.body() instanceof RaftEnvelope.SnapshotWanted wanted) {
@@ -161,6 +169,7 @@ final class Leadership {
             } else if (ThirdVoter.isPending(raft, reply.from(), ack.lastIndex())) {
                 feedUncounted(reply.from(), follower, ack);
             } else {
+                uncounted.remove(reply.from());
                 node.handle(RaftModels.appended(reply.from(), reply.term(), ack));
                 handOverIfReady();
             }
@@ -238,11 +247,20 @@ final class Leadership {
     }
 
     private boolean supports(Seat seat) {
-        if (seat.equals(raft.localEndpoint())) {
-            return true;
-        }
-        long repliedAtMs = leader.getFollowerState(seat).responseTimestamp() / PatientClock.LIBRARY_SPEEDUP;
-        return clock.nowMs() - repliedAtMs < SUPPORT_MS + storage.leadersAllowanceMs();
+        return seat.equals(raft.localEndpoint()) || sinceReplyMs(seat) < SUPPORT_MS + storage.leadersAllowanceMs();
+    }
+
+    /** Its last reply counted, and the same start of it is still sending other messages. */
+    private boolean isSyncing(Seat seat) {
+        Long start = starts.get(seat);
+        return start != null
+                && !uncounted.contains(seat)
+                && outbox.hearsFrom(seat, start)
+                && sinceReplyMs(seat) < SUPPORT_WHILE_HEARD_MS;
+    }
+
+    private long sinceReplyMs(Seat seat) {
+        return clock.nowMs() - leader.getFollowerState(seat).responseTimestamp() / PatientClock.LIBRARY_SPEEDUP;
     }
 
     private boolean keepsUp(Seat seat) {

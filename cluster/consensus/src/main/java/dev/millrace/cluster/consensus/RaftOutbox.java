@@ -73,6 +73,10 @@ final class RaftOutbox implements Transport {
         return host.messenger().silenceMs(((Seat) endpoint).address()) < SILENT_MS;
     }
 
+    boolean hearsFrom(Seat seat, long itsStart) {
+        return isReachable(seat) && host.peers().startOf(seat.address()) == itsStart;
+    }
+
     @Override
     public void send(RaftEndpoint endpoint, RaftMessage message) {
         executor.unswallowed(() -> send((Seat) endpoint, message));

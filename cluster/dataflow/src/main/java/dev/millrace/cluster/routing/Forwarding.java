@@ -1,5 +1,6 @@
 package dev.millrace.cluster.routing;
 
+import dev.millrace.cluster.runtime.SlowSyncs;
 import dev.millrace.cluster.log.Log;
 import dev.millrace.cluster.runtime.Bulk;
 import dev.millrace.cluster.runtime.Clock;
@@ -32,6 +33,9 @@ final class Forwarding {
 
     private static final long UNNUMBERED_PATIENCE_MS = 10_000;
     private static final int BYTES_PER_EXTRA_MS = 4000;
+
+    /** One for the copies, and one for the tick. */
+    private static final int SYNCED_ROUND_TRIPS = 2;
 
     /** A busy node still answers probes. One that has said nothing for this long is frozen or dead. */
     private static final long LONGEST_SILENCE_MS = 600;
@@ -75,6 +79,7 @@ final class Forwarding {
     private record Awaited(String target, long sentAtMs, Runnable giveUp) {}
 
     private final Clock clock;
+    private final SlowSyncs slowSyncs;
     private final Loop loop;
     private final Messenger messenger;
     private final TickLink ticks;
@@ -86,6 +91,7 @@ final class Forwarding {
 
     Forwarding(Environment environment, Messenger messenger, TickLink ticks, Receiver receiver) {
         clock = environment.clock();
+        slowSyncs = environment.diskAccount().slowSyncs();
         loop = environment.loop();
         watch = new Pulse(environment.loop(), LOOK_GAP_MS, this::giveUpOnSilentTargets);
         this.messenger = messenger;
@@ -117,6 +123,7 @@ final class Forwarding {
                 new ForwardedIngest(target.incarnation(), self.incarnation(), serial, leg, request),
                 ForwardReply.class,
                 (numbered ? NUMBERED_PATIENCE_MS : UNNUMBERED_PATIENCE_MS)
+                        + SYNCED_ROUND_TRIPS * slowSyncs.allowanceMs(clock.steadyMs())
                         + request.body().length() / BYTES_PER_EXTRA_MS,
                 answer -> {
                     if (numbered && awaitedBySerial.remove(serial) == null) {
