@@ -86,7 +86,8 @@ final class SelfReport {
                         parts.dealing.batchesSentDirect(),
                         parts.dealing.batchesDealt(),
                         parts.reducer.batchesTaken()),
- parts.delivery.closeCounts(), parts.delivery.deliverCounts());
+                parts.delivery.closeCounts(),
+                parts.delivery.deliverCounts());
         return new NodeReport.Health(
                 ready,
                 parts.log.auditedThrough(),

@@ -117,7 +117,7 @@ public final class RunningNode implements AutoCloseable {
                         new GivingWay(new ThreadUse(loop, clock, cores), LockSupport::parkNanos),
                         2 * memory.indivisiblePieceBytes()),
                 diskPool,
- logPool);
+                logPool);
         loop.execute(() -> {
             Node made =
                     new Node(environment, config.toOptions(means.shardBudget(), means.dealsEverything()), receivers);

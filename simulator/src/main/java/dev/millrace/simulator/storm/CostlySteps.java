@@ -42,7 +42,8 @@ final class CostlySteps implements Executor, Clock {
                 this,
                 plain.cpuCount(),
                 plain.background(),
-                plain.io(), plain.logIo());
+                plain.io(),
+                plain.logIo());
     }
 
     @Override

@@ -79,7 +79,8 @@ final class TokenGateTest {
                 real.cpu(),
                 real.cpuCount(),
                 real.background(),
-                real.io(), real.logIo());
+                real.io(),
+                real.logIo());
     }
 
     /** Of a cluster with one node, which takes any token that it is given. */

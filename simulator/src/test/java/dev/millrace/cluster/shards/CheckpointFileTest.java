@@ -90,7 +90,8 @@ class CheckpointFileTest {
                 plain.cpu(),
                 plain.cpuCount(),
                 plain.background(),
-                plain.io(), plain.logIo());
+                plain.io(),
+                plain.logIo());
         return new CheckpointFile(measured, measured.newIoQueue(), new ShardId(Lane.WHOLE_SECONDS, 8));
     }
 }

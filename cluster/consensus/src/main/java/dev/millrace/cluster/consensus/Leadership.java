@@ -1,7 +1,5 @@
 package dev.millrace.cluster.consensus;
 
-import java.util.HashSet;
-import java.util.Set;
 import dev.millrace.records.Invariants;
 import dev.millrace.records.wire.Bytes;
 import io.microraft.MembershipChangeMode;
@@ -12,8 +10,10 @@ import io.microraft.impl.state.RaftState;
 import io.microraft.model.log.BaseLogEntry;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -134,7 +134,10 @@ final class Leadership {
 
     void onBeat() {
         Roster roster = RaftModels.roster(raft.effectiveGroupMembers());
-        boolean supported = roster.voters().stream().filter(seat -> supports(seat) || isSyncing(seat)).count() >= roster.majority();
+        boolean supported = roster.voters().stream()
+                        .filter(seat -> supports(seat) || isSyncing(seat))
+                        .count()
+                >= roster.majority();
         if (!supported || (successor != null && clock.nowMs() > handoverEndsAtMs)) {
             resign();
         } else {

@@ -1,10 +1,10 @@
 package dev.millrace.cluster.consensus;
 
-import dev.millrace.cluster.runtime.SlowSyncs;
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.Piece;
+import dev.millrace.cluster.runtime.SlowSyncs;
 import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.storage.SealedFile;
 import io.microraft.model.log.LogEntry;

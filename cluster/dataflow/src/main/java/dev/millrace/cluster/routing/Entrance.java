@@ -15,7 +15,6 @@ import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.runtime.PeerHealth;
 import dev.millrace.cluster.ticks.StepCounts;
 import dev.millrace.cluster.ticks.TickLink;
-import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Topology;

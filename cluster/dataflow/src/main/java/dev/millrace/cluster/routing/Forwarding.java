@@ -1,6 +1,5 @@
 package dev.millrace.cluster.routing;
 
-import dev.millrace.cluster.runtime.SlowSyncs;
 import dev.millrace.cluster.log.Log;
 import dev.millrace.cluster.runtime.Bulk;
 import dev.millrace.cluster.runtime.Clock;
@@ -8,6 +7,7 @@ import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.runtime.Pulse;
+import dev.millrace.cluster.runtime.SlowSyncs;
 import dev.millrace.cluster.ticks.TickLink;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.records.Ack;

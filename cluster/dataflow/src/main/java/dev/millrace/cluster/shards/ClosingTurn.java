@@ -3,14 +3,14 @@ package dev.millrace.cluster.shards;
 import dev.millrace.cluster.runtime.PeerHealth;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Member;
-import dev.millrace.cluster.view.Races;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.Topology;
 
 /**
  * When one replica may close an epoch. A spare leaves the cores to the primaries until their windows are out. They begin when the last partial
  * has come, so the spare's delay counts from then too. Otherwise a second that was late would have all three close it at once. Where the
- * primary has stopped answering, the delay counts from when it did. While {@link Races} are on, no spare of a founding shard waits.
+ * primary has stopped answering, the delay counts from when it did. In a {@linkplain Topology#isSpacious spacious} cluster no spare of a founding
+ * shard waits, however full its cores are, since the work is the same.
  */
 final class ClosingTurn {
     private static final long LONGEST_PUT_OFF_MS = Topology.TURN_MS;
@@ -18,15 +18,13 @@ final class ClosingTurn {
     private final ShardId shard;
     private final Ticks ticks;
     private final PeerHealth health;
-    private final Races races;
     private long coveredEnd;
     private long coveredAt;
 
-    ClosingTurn(ShardId shard, Ticks ticks, PeerHealth health, Races races) {
+    ClosingTurn(ShardId shard, Ticks ticks, PeerHealth health) {
         this.shard = shard;
         this.ticks = ticks;
         this.health = health;
-        this.races = races;
     }
 
     boolean hasCome(long epochEnd, boolean isCovered) {
@@ -37,7 +35,7 @@ final class ClosingTurn {
         if (delayMs == 0 || shard.isForked()) {
             return delayMs == 0 || time >= epochEnd + delayMs;
         }
-        if (races.areOn()) {
+        if (topology.isSpacious()) {
             return true;
         }
         if (isCovered && coveredEnd != epochEnd) {

@@ -10,7 +10,6 @@ import dev.millrace.cluster.ticks.ShardBudget;
 import dev.millrace.cluster.ticks.Starts;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.ClusterView;
-import dev.millrace.cluster.view.Races;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -26,7 +25,6 @@ record ShardContext(
         Ticks ticks,
         Starts starts,
         PeerHealth health,
-        Races races,
         SharedTicks sharedTicks,
         BatchSource batches,
         TableHost tables,

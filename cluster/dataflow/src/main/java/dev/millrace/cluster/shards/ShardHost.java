@@ -19,7 +19,6 @@ import dev.millrace.cluster.ticks.Starts;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.Member;
-import dev.millrace.cluster.view.Races;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.Tick;
 import dev.millrace.engine.Lane;
@@ -122,7 +121,6 @@ public final class ShardHost implements Ticks.Listener {
                 ticks,
                 starts,
                 messenger.health(),
-                new Races(ticks.view().topology(), messenger.headway()),
                 new SharedTicks(ticks, log.history(), memory.share(MemoryUse.TICKS)),
                 log.batches(),
                 tables,

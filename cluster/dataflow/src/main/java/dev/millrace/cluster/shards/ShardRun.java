@@ -111,7 +111,7 @@ final class ShardRun {
         checkpoints = new CheckpointSchedule(shard.partition(), start.time());
         this.chaser = chaser;
         chaser.onNewRun();
-        turn = new ClosingTurn(shard, ticks, context.health(), context.races());
+        turn = new ClosingTurn(shard, ticks, context.health());
         map = ticks.view().shardMap();
         fork = map.fork(shard);
         departures = new Departures(shard, ticks.view());

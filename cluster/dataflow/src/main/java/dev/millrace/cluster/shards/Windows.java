@@ -138,6 +138,10 @@ final class Windows {
     private final Output output;
     private final Runnable onRoom;
     private List<Runnable> steps = new ArrayList<>();
+
+    /** Null unless the last that was queued has only steps. */
+    private @Nullable WaitingSteps lastTask;
+
     private boolean changedSinceAdvance = true;
     private boolean hasOnlyMerged;
     private long reportedThrough;
@@ -503,6 +507,7 @@ final class Windows {
                 && queue.size() == 0
                 && room.usedBytes() + growingBytes.get() + growthBytes <= room.limitBytes() * 3 / 4) {
             preparedFor = epochEnd;
+            lastTask = null;
             growingBytes.addAndGet(growthBytes);
             queue.post(() -> {
                 attempted(() -> spend(usualGrowth(), () -> shard.prepare(epochEnd)))
@@ -522,10 +527,15 @@ final class Windows {
 
     /** Starts on the steps so far, so that less is left to do when the epoch closes. */
     void flush() {
-        if (!steps.isEmpty()) {
-            List<Runnable> all = takeSteps();
+        if (steps.isEmpty()) {
+            return;
+        }
+        List<Runnable> all = takeSteps();
+        if (lastTask == null || !lastTask.tryToAdd(all)) {
+            WaitingSteps task = new WaitingSteps(all);
+            lastTask = task;
             queue.post(() -> {
-                runSteps(all);
+                runSteps(task.begin());
                 chargeState();
             });
         }
@@ -535,6 +545,7 @@ final class Windows {
     void close() {
         closed = true;
         flush();
+        lastTask = null;
         queue.post(() -> {
             discardShard();
             spills.deleteUntaken();
@@ -554,6 +565,7 @@ final class Windows {
     /** {@code release} follows the task on the queue, even one that fails. {@code then} does not. */
     private <T> void submit(boolean isBrief, Supplier<T> task, Runnable release, Consumer<T> then) {
         List<Runnable> first = takeSteps();
+        lastTask = null;
         Supplier<@Nullable T> work = () -> {
             runSteps(first);
             T result = attempt(task);

@@ -1,6 +1,5 @@
 package dev.millrace.cluster.delivery;
 
-import dev.millrace.cluster.ticks.StepCounts;
 import dev.millrace.cluster.results.RecentWrites;
 import dev.millrace.cluster.results.ResultRoom;
 import dev.millrace.cluster.results.ResultStore;
@@ -9,6 +8,7 @@ import dev.millrace.cluster.runtime.DiskUse;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.runtime.WorkQueue;
+import dev.millrace.cluster.ticks.StepCounts;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.records.MillraceException;

@@ -1,12 +1,12 @@
 package dev.millrace.cluster.delivery;
 
-import dev.millrace.cluster.ticks.StepCounts;
 import dev.millrace.cluster.delivery.FeedMessages.KeepFollowing;
 import dev.millrace.cluster.delivery.FeedMessages.ResultSpan;
 import dev.millrace.cluster.delivery.FeedMessages.ResultSpans;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.runtime.Pulse;
+import dev.millrace.cluster.ticks.StepCounts;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Races;

@@ -100,8 +100,9 @@ final class Progress {
     ResultLine reach(long place, long latestEnd) {
         time = Math.max(time, Math.min(latestEnd, clocks().endAt(place)));
         logTime = Math.max(logTime, clocks().logTimeAt(place));
-        List<Cursor> ahead = begun.isEmpty() ? List.of() :
-                aheadAmong(begun.stream().filter(track -> track.life().measured() != null));
+        List<Cursor> ahead = begun.isEmpty()
+                ? List.of()
+                : aheadAmong(begun.stream().filter(track -> track.life().measured() != null));
         begun.clear();
         return line(isMeasured() ? logTime : null, ahead, List.of());
     }

@@ -1,13 +1,12 @@
 package dev.millrace.cluster.delivery;
 
-import dev.millrace.cluster.ticks.StepCounts;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Listening;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.runtime.Messenger;
-import dev.millrace.cluster.runtime.Pulse;
 import dev.millrace.cluster.runtime.Timings;
+import dev.millrace.cluster.ticks.StepCounts;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;

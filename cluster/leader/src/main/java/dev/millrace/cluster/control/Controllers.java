@@ -1,7 +1,5 @@
 package dev.millrace.cluster.control;
 
-import dev.millrace.engine.Lane;
-import dev.millrace.cluster.view.Topology;
 import dev.millrace.cluster.consensus.Consensus;
 import dev.millrace.cluster.placement.PlacementController;
 import dev.millrace.cluster.progress.Progress;
@@ -22,6 +20,8 @@ import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Races;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.Submission;
+import dev.millrace.cluster.view.Topology;
+import dev.millrace.engine.Lane;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

@@ -1,6 +1,5 @@
 package dev.millrace.cluster.ticks;
 
-import java.util.function.LongSupplier;
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.Definition;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 

@@ -1,11 +1,11 @@
 package dev.millrace.cluster.log.batches;
 
-import dev.millrace.cluster.runtime.SlowSyncs;
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.runtime.PeerHealth;
+import dev.millrace.cluster.runtime.SlowSyncs;
 import dev.millrace.cluster.runtime.StageDelay;
 import dev.millrace.cluster.view.BatchId;
 import dev.millrace.cluster.view.ClusterView;

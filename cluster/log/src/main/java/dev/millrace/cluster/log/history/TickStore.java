@@ -211,7 +211,10 @@ public final class TickStore implements TickHistory {
                     if (!page.isEmpty()) {
                         System.arraycopy(lastSyncsMs, 0, lastSyncsMs, 1, lastSyncsMs.length - 1);
                         lastSyncsMs[0] = pageMs();
-                        environment.diskAccount().slowSyncs().onSynced(pageMs(), environment.clock().steadyMs());
+                        environment
+                                .diskAccount()
+                                .slowSyncs()
+                                .onSynced(pageMs(), environment.clock().steadyMs());
                     }
                     syncedThrough = through;
                     saving = through < goal;
