@@ -1,12 +1,13 @@
 package dev.millrace.engine.expression;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import dev.millrace.records.ColumnVector;
 import dev.millrace.records.Limits;
 
 /** One row's arguments to a function, and what the function has spent on them. */
 final class Arguments {
     /** No value may cost more steps than this, whether or not its evaluation has a limit. */
-    private static final long MOST_STEPS = 1L << 26;
+    static final long MOST_STEPS = 1L << 26;
 
     /** Thrown where there is no value, which becomes NULL and counts as a fault. */
     @SuppressWarnings("StaticAssignmentOfThrowable") // It has no stack trace, and is caught one call up.
@@ -23,6 +24,7 @@ final class Arguments {
     private final ColumnVector[] values;
     private int row;
     private long steps;
+    private int[] scratch = IntArrays.EMPTY_ARRAY;
 
     Arguments(ColumnVector[] values) {
         this.values = values;
@@ -49,6 +51,17 @@ final class Arguments {
     void spend(long more) {
         require(steps + more <= MOST_STEPS);
         steps += more;
+    }
+
+    /** For steps that were sure to stay within the limit. */
+    void count(long taken) {
+        steps += taken;
+    }
+
+    /** At least so many numbers, with any values. */
+    int[] scratch(int length) {
+        scratch = IntArrays.grow(scratch, length, 0);
+        return scratch;
     }
 
     long steps() {

@@ -10,12 +10,14 @@ import java.util.function.ToIntFunction;
  * full. Nothing that is counted or computed depends on what it holds.
  */
 final class Compiled<K, V> {
-    private static final int MOST_WEIGHT = 100_000;
+    /** A sixty-fourth of the heap. If the patterns in use did not fit, each match would compile its own again. */
+    private static final long MOST_WEIGHT = Math.max(100_000, Runtime.getRuntime().maxMemory() / 64 / 100);
+
 
     private final Map<K, V> byKey = new ConcurrentHashMap<>();
     private final Function<K, V> compiler;
     private final ToIntFunction<V> weigher;
-    private int weight;
+    private long weight;
 
     /** A unit of weight is about a hundred bytes. */
     Compiled(Function<K, V> compiler, ToIntFunction<V> weigher) {

@@ -15,6 +15,11 @@ public final class Constants {
     private final Effort effort = new Effort();
     private final Evaluator evaluator = new Evaluator(effort);
 
+    /** All that it has done, in the units of {@link Effort}. */
+    public long work() {
+        return effort.work();
+    }
+
     /** The value is in row 0, until the next call. There is none if it is costly or meets a fault. */
     public @Nullable ColumnVector valueOf(Expr constant) {
         evaluator.release();

@@ -1,5 +1,6 @@
 package dev.millrace.engine.expression;
 
+import dev.millrace.sql.plan.RegexOutline;
 import com.google.re2j.Matcher;
 import dev.millrace.sql.plan.Regex;
 import dev.millrace.sql.plan.Scalar;
@@ -13,11 +14,17 @@ final class RegexFunctions {
     private static final Compiled<Source, Regex> REGEXES = new Compiled<>(
             source -> new Regex(source.pattern, source.flags), regex -> 16 + regex.size() * (1 + regex.groups() / 8));
 
+    private static final Compiled<Source, RegexScanner> SCANNERS = new Compiled<>(
+            source -> new RegexScanner(RegexOutline.of(source.pattern, source.flags)), RegexScanner::weight);
+
     private RegexFunctions() {}
 
     static long count(Scalar function, Arguments arguments) {
         if (function == Scalar.REGEXP_LIKE) {
-            return matcher(arguments).find() ? 1 : 0;
+            RegexScanner.Answer answer = SCANNERS.get(sourceOf(arguments)).scan(arguments.text(0), arguments);
+            return (answer == RegexScanner.Answer.UNSURE ? matcher(arguments).find() : answer == RegexScanner.Answer.YES)
+                    ? 1
+                    : 0;
         }
         Matcher matcher = matcher(arguments);
         long count = 0;
@@ -98,8 +105,12 @@ final class RegexFunctions {
     }
 
     private static Matcher matcher(Arguments arguments) {
-        Regex regex = REGEXES.get(new Source(arguments.text(1), arguments.text(2)));
+        Regex regex = REGEXES.get(sourceOf(arguments));
         return regex.matcher(new Metered(regex.prepare(arguments.text(0)), regex.size(), arguments));
+    }
+
+    private static Source sourceOf(Arguments arguments) {
+        return new Source(arguments.text(1), arguments.text(2));
     }
 
     /** Text that charges for each character that is read. */

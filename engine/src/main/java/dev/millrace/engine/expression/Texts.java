@@ -87,7 +87,7 @@ final class Texts {
         return call.operator() == Operator.LOWER ? LetterCase.lower(inner) : LetterCase.upper(inner);
     }
 
-    private static boolean isAscii(String text) {
+    static boolean isAscii(String text) {
         int bits = 0;
         for (int at = 0; at < text.length(); at++) {
             bits |= text.charAt(at);

@@ -9,6 +9,8 @@ import java.util.stream.IntStream;
 
 /** The {@link Codes} of one block's rows. Each scale is worked out when it is first needed, and only for the rows that visit leaves if those are few. */
 final class BlockCodes {
+    private static final int[] ZEROS = new int[ColumnBatch.MAX_ROWS];
+
     private final BlockKeys block;
 
     /** By scale and row, or null for a scale that is not known. */
@@ -16,6 +18,9 @@ final class BlockCodes {
 
     /** The scales that are known. Each has the buffer at its position. */
     private final IntArrayList known = new IntArrayList();
+
+    /** Those that need no buffer. */
+    private final IntArrayList zeroed = new IntArrayList();
 
     private final List<int[]> buffers = new ArrayList<>();
 
@@ -32,6 +37,9 @@ final class BlockCodes {
     /** Follows {@link BlockKeys#begin}. */
     void begin() {
         wholeCount = 0;
+        while (!zeroed.isEmpty()) {
+            codes[zeroed.popInt()] = null;
+        }
         codes = ObjectArrays.grow(codes, Codes.scaleOf(dimensions().limit(), false));
     }
 
@@ -56,14 +64,20 @@ final class BlockCodes {
         if (codes[scale] != null) {
             return;
         }
+        int dimension = Codes.dimensionOf(scale);
+        boolean isExact = scale == Codes.scaleOf(dimension, true);
+        if (block.isAllTame(dimension) && (isExact || pivotOf(dimension) == 0)) {
+            codes[scale] = ZEROS;
+            zeroed.add(scale);
+            return;
+        }
         if (known.size() == buffers.size()) {
             buffers.add(new int[ColumnBatch.MAX_ROWS]);
         }
         codes[scale] = buffers.get(known.size());
         known.add(scale);
         wholeCount = count == block.rowCount() ? known.size() : wholeCount;
-        int dimension = Codes.dimensionOf(scale);
-        if (scale == Codes.scaleOf(dimension, true)) {
+        if (isExact) {
             setExact(block.keys(dimension), codes[scale]);
         } else {
             setRounded(block.keys(dimension), pivotOf(dimension), codes[scale]);

@@ -109,6 +109,11 @@ final class BlockKeys {
         return dimensions;
     }
 
+    /** Whether it is a wildness, and no row is wild for it. All its keys are then 0. */
+    boolean isAllTame(int dimension) {
+        return keys(dimension) == TAME;
+    }
+
     long[] keys(int dimension) {
         long[] found = keys[dimension];
         return found != null ? found : findKeys(dimensions.get(dimension));
@@ -184,15 +189,14 @@ final class BlockKeys {
     }
 
     private long[] findKeys(Dimension dimension) {
-        if (usedKeyBuffers == keyBuffers.size()) {
-            keyBuffers.add(new long[ColumnBatch.MAX_ROWS]);
-        }
-        long[] found = keyBuffers.get(usedKeyBuffers++);
+        long[] found;
         if (dimension.uses == 0) {
+            found = newKeys();
             Arrays.fill(found, Keys.NULL);
         } else if (dimension.source.kind() == Dimension.Kind.WILDNESS) {
-            found = hasWildRows(dimension) ? findWildRows(dimension.watched, found) : TAME;
+            found = hasWildRows(dimension) ? findWildRows(dimension.watched, newKeys()) : TAME;
         } else {
+            found = newKeys();
             long[] tags = tagsOf(dimension);
             rows = tags.length == 0 ? blockRows : newRows;
             count = tags.length == 0 ? blockCount : recall(dimension.memo, tags, found);
@@ -214,6 +218,13 @@ final class BlockKeys {
 
         keys[dimension.id] = found;
         return found;
+    }
+
+    private long[] newKeys() {
+        if (usedKeyBuffers == keyBuffers.size()) {
+            keyBuffers.add(new long[ColumnBatch.MAX_ROWS]);
+        }
+        return keyBuffers.get(usedKeyBuffers++);
     }
 
     /** Empty unless the dimension follows from one column of tagged texts. */
@@ -293,7 +304,12 @@ final class BlockKeys {
     }
 
     private void convert(Dimension dimension, ColumnVector values, long[] into) {
-        if (values.type == ColumnType.DOUBLE) {
+        if (dimension.source.kind() == Dimension.Kind.LENGTH) {
+            long most = dimension.source.mostLength();
+            for (int i = 0; i < count; i++) {
+                into[rows[i]] = !values.isNull(rows[i]) && values.texts[rows[i]].length() > most ? Keys.FAULTS : 0;
+            }
+        } else if (values.type == ColumnType.DOUBLE) {
             OrderedLongs.of(values, rows, count, into);
         } else if (values.type != ColumnType.VARCHAR) {
             long[] longs = values.longs;
@@ -377,7 +393,7 @@ final class BlockKeys {
     private ColumnVector evaluate(Dimension dimension) {
         faults.clear();
         evaluator.effort.takeUncharged();
-        ColumnVector values = evaluator.evaluate(dimension.source.value(), batch, rows, count, faultListener);
+        ColumnVector values = evaluator.evaluate(dimension.source.computed(), batch, rows, count, faultListener);
         charge(dimension);
         return values;
     }

@@ -20,34 +20,41 @@ import org.jspecify.annotations.Nullable;
 final class Dimensions {
     private static final int MOST_EXPRESSIONS = 256;
 
-    /** Of those that differ only in their literals, and that interval arithmetic could not stand in for. */
-    private static final int MOST_KEY_VARIANTS = 32;
+    /** Each costs next to nothing until a row is wild. */
+    private static final int MOST_WILDNESSES = 4096;
 
-    private static final int ASKS_OF_A_POPULAR_ONE = 32;
-    private static final int MOST_REMEMBERED = 1024;
+    /** Of those that differ only in their literals. */
+    private static final int MOST_VARIANTS = 32;
+
+    /** The same where the filters would otherwise be tested on every row. */
+    private static final int MOST_NEEDED_VARIANTS = 128;
+
+    private static final int ASKS_OF_A_POPULAR_ONE = 8;
+    private static final int ASKS_OF_A_VERY_POPULAR_ONE = 32;
     private static final int NO_TEXT = -1;
 
-    /** How an expression with literals is used. Those without any are always shared. */
+    /** How an expression with literals is used. They may be one query's own. Those without any are always shared. */
     enum Use {
-        /** In a formula. Its literals are probably the query's own. */
-        OPERAND(0),
-        /** Compared with a bound. It must first have been asked for many times, since its literals may be the query's own. */
-        BOUNDED(MOST_KEY_VARIANTS),
-        KEY(MOST_KEY_VARIANTS);
+        /** In a formula. */
+        OPERAND,
+        /** Compared with a bound. */
+        BOUNDED,
+        KEY,
+        /** In a condition that {@linkplain Implications implies} another. */
+        SPARE;
 
-        final int mostVariants;
-
-        Use(int mostVariants) {
-            this.mostVariants = mostVariants;
+        Use unless(boolean hasOtherWay) {
+            return hasOtherWay ? SPARE : this;
         }
     }
 
+    final Demand demand = new Demand();
     private final Slots<Dimension> all = new Slots<>();
     private final Map<Dimension.Source, Dimension> bySource = new LinkedHashMap<>();
     private final Int2IntOpenHashMap variantsByFamily = new Int2IntOpenHashMap();
-    private final Int2IntOpenHashMap recentAsks = new Int2IntOpenHashMap();
     private final List<Dimension> wildnesses = new ArrayList<>();
     private int expressionCount;
+    private int wildnessCount;
     private int usedCount;
 
     /** Pairs of a dimension and a text's id, since the last {@link #takeHeld}. */
@@ -86,6 +93,15 @@ final class Dimensions {
         }
         hold(dimension, NO_TEXT);
         return dimension;
+    }
+
+    /** One whose key is a fault where a text has over so many characters, or meets a fault itself. */
+    @Nullable
+    Dimension acquireLength(Expr text, int most, Use use) {
+        // The call is only a name, and is never evaluated.
+        Expr name = new Expr.Call(
+                Operator.LESS_OR_EQUAL, List.of(text, new Expr.LongLiteral(most, ColumnType.BIGINT)), ColumnType.BOOLEAN);
+        return acquire(new Dimension.Source(name, Dimension.Kind.LENGTH, 0), use);
     }
 
     /** The caller holds those that it follows from. Null if there are too many dimensions. */
@@ -166,37 +182,55 @@ final class Dimensions {
 
     private boolean admits(Dimension.Source source, Use use) {
         Expr value = source.value();
-        if (isColumn(source)) {
+        if (source.kind() == Dimension.Kind.WILDNESS) {
+            return wildnessCount < MOST_WILDNESSES;
+        } else if (isColumn(source)) {
             return true;
         } else if (expressionCount == MOST_EXPRESSIONS || Literals.isLiteral(value) || hidesFaults(value)) {
             return false;
+        } else if (!hasLiterals(source.computed())) {
+            return true;
         }
-        return !Exprs.hasLeaf(value, Literals::isLiteral)
-                || (use.mostVariants > 0
-                        && (use == Use.KEY || wraps(value) || isPopular(value))
-                        && variantsByFamily.get(Exprs.familyOf(value)) < use.mostVariants);
-    }
-
-    private boolean isPopular(Expr value) {
-        if (recentAsks.size() == MOST_REMEMBERED) {
-            recentAsks.clear();
+        int variants = variantsByFamily.get(familyOf(source));
+        boolean isBounded = Exprs.firstCall(source.computed(), call -> !Formulas.isSmooth(call)) == null;
+        if (use == Use.OPERAND && Formulas.seesInto(source.computed())) {
+            return false;
+        } else if (use == Use.SPARE || (isBounded && (use != Use.KEY || variants > 0))) {
+            // Interval arithmetic finds the bounds that its columns must have.
+            return variants < MOST_VARIANTS
+                    && demand.ask(source.stableHash(), isBounded ? ASKS_OF_A_VERY_POPULAR_ONE : ASKS_OF_A_POPULAR_ONE);
         }
-        return recentAsks.addTo(value.hashCode(), 1) >= ASKS_OF_A_POPULAR_ONE;
+        return variants < MOST_NEEDED_VARIANTS
+                && demand.ask(source.stableHash(), variants == 0 ? 1 : variants < MOST_VARIANTS ? 2 : ASKS_OF_A_POPULAR_ONE);
     }
 
     private void count(Dimension.Source source, int change) {
         usedCount += change;
-        if (!isColumn(source)) {
+        if (source.kind() == Dimension.Kind.WILDNESS) {
+            wildnessCount += change;
+        } else if (!isColumn(source)) {
             expressionCount += change;
-            int family = Exprs.familyOf(source.value());
+            int family = familyOf(source);
             if (variantsByFamily.addTo(family, change) + change == 0) {
                 variantsByFamily.remove(family);
             }
         }
     }
 
+    private static int familyOf(Dimension.Source source) {
+        return Exprs.familyOf(source.value()) + source.kind().name().hashCode();
+    }
+
+    /** The name of a function is none. */
+    private static boolean hasLiterals(Expr value) {
+        return Exprs.firstCall(value, call -> call.operands().stream()
+                        .skip(call.operator() == Operator.FUNCTION ? 1 : 0)
+                        .anyMatch(Literals::isLiteral))
+                != null;
+    }
+
     private static boolean isColumn(Dimension.Source source) {
-        return source.value() instanceof Expr.Input && source.offset() == 0;
+        return source.computed() instanceof Expr.Input && source.offset() == 0;
     }
 
     /** A key cannot say both that there was a fault and what took its place. */
@@ -205,12 +239,5 @@ final class Dimensions {
                 && call.operator() == Operator.COALESCE
                 && call.type() != ColumnType.VARCHAR
                 && Filters.mayFault(call.operands().get(0));
-    }
-
-    /** Whether a small range of its operands can give any value. */
-    private static boolean wraps(Expr value) {
-        return value instanceof Expr.Call call
-                && (call.operator() == Operator.REMAINDER
-                        || call.operands().stream().anyMatch(Dimensions::wraps));
     }
 }

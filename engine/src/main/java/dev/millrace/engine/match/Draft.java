@@ -1,5 +1,6 @@
 package dev.millrace.engine.match;
 
+import dev.millrace.sql.plan.Expr;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -18,6 +19,13 @@ final class Draft {
     /** Conditions one after another, as {@link Formulas} writes them. */
     final LongArrayList formula = new LongArrayList();
 
+    /** What each of those was written from, until {@link Hulls} has had them. */
+    final List<Expr> conditions = new ArrayList<>(0);
+
+    /** Whether a row that is in its box may be in that of another that {@link Hulls} made beside it, and whether such a row may fault. */
+    boolean overlaps;
+
+    boolean sharesFaults;
     private int setWords;
 
     void require(int dimension, long[] keys) {
@@ -36,7 +44,19 @@ final class Draft {
         }
         parts.addAll(other.parts);
         formula.addAll(other.formula);
+        conditions.addAll(other.conditions);
         return this;
+    }
+
+    Draft withoutFormula() {
+        Draft box = new Draft().and(this);
+        box.formula.clear();
+        box.conditions.clear();
+        return box;
+    }
+
+    boolean hasBox() {
+        return !sets.isEmpty() || !parts.isEmpty();
     }
 
     int words() {

@@ -1,5 +1,8 @@
 package dev.millrace.engine.match;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
+import dev.millrace.engine.sharing.Exprs;
 import dev.millrace.engine.expression.Constants;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.ColumnVector;
@@ -15,11 +18,49 @@ import java.util.List;
  * right, once the conditions of an AND that cannot fault have been moved to its front.
  */
 public final class Filters {
+    /** What the constant texts of one filter may cost to work out, and how long each may be. */
+    private static final long MOST_TEXT_WORK = 1 << 18;
+
+    private static final int LONGEST_MADE_TEXT = 512;
+
+    /** Which calls on literals are worked out. */
+    private enum Folding {
+        NUMBERS,
+        TEXTS_TOO,
+        /** And any call that a NULL settles. The faults of its other operands are lost. */
+        NULLS_TOO
+    }
+
     private final Constants constants = new Constants();
+    private long textWorkEnds;
 
     /** Constants are worked out, NOT is moved inside AND, OR and comparisons, and a comparison has its literal second. */
     public Expr normalise(Expr filter) {
-        return condition(foldConstants(filter), false);
+        return condition(foldConstants(filter, Folding.NUMBERS), false);
+    }
+
+    /** Works out the constant texts of a normalised filter too. That comes second, so that it moves no condition. */
+    Expr withTextsMade(Expr filter) {
+        textWorkEnds = constants.work() + MOST_TEXT_WORK;
+        return foldConstants(filter, Folding.TEXTS_TOO);
+    }
+
+    /** A normalised condition that is TRUE in the same rows, and has no literal under AND or OR. Its faults may differ. */
+    Expr simplify(Expr condition) {
+        textWorkEnds = constants.work() + MOST_TEXT_WORK / 64;
+        return withoutLiterals(condition(foldConstants(condition, Folding.NULLS_TOO), false));
+    }
+
+    static Expr not(Expr condition) {
+        return call(Operator.NOT, List.of(condition));
+    }
+
+    static boolean isNullIfAnyOperandIs(Expr.Call call) {
+        return switch (call.operator()) {
+            case AND, OR, CASE, COALESCE, NULLIF, IS_NULL, LOOKUP -> false;
+            case FUNCTION -> Scalar.of(call).family != Scalar.Family.EXTREME;
+            default -> true;
+        };
     }
 
     public static List<Expr> operandsOf(Operator connective, Expr expr) {
@@ -31,11 +72,13 @@ public final class Filters {
     }
 
     public static boolean mayFault(Expr expr) {
-        if (!(expr instanceof Expr.Call call)) {
-            return false;
-        }
+        return Exprs.firstCall(expr, Filters::mayFaultItself) != null;
+    }
+
+    /** Whatever its operands do. */
+    static boolean mayFaultItself(Expr.Call call) {
         Expr last = call.operands().get(call.operands().size() - 1);
-        boolean fallible = switch (call.operator()) {
+        return switch (call.operator()) {
             case ADD, SUBTRACT, MULTIPLY, SQRT, POWER, CONCAT -> true;
             case DIVIDE, REMAINDER ->
                 last instanceof Expr.LongLiteral integer
@@ -47,10 +90,6 @@ public final class Filters {
             case FUNCTION -> Scalar.of(call).mayFault();
             default -> false;
         };
-        for (int i = 0; i < call.operands().size() && !fallible; i++) {
-            fallible = mayFault(call.operands().get(i));
-        }
-        return fallible;
     }
 
     private static boolean castMayFault(ColumnType from, ColumnType to) {
@@ -90,6 +129,24 @@ public final class Filters {
         return connect(connective, first);
     }
 
+    private static Expr withoutLiterals(Expr condition) {
+        if (!(condition instanceof Expr.Call call) || (call.operator() != Operator.AND && call.operator() != Operator.OR)) {
+            return condition instanceof Expr.NullLiteral ? Literals.FALSE : condition;
+        }
+        Expr decisive = call.operator() == Operator.AND ? Literals.FALSE : Literals.TRUE;
+        Set<Expr> kept = new LinkedHashSet<>();
+        for (Expr operand : call.operands()) {
+            Expr plain = withoutLiterals(operand);
+            if (plain.equals(decisive)) {
+                return decisive;
+            } else if (!Literals.isLiteral(plain)) {
+                kept.addAll(operandsOf(call.operator(), plain));
+            }
+        }
+        Expr neutral = call.operator() == Operator.AND ? Literals.TRUE : Literals.FALSE;
+        return kept.isEmpty() ? neutral : connect(call.operator(), List.copyOf(kept));
+    }
+
     private static Operator opposite(Operator comparison) {
         return switch (comparison) {
             case EQUAL -> Operator.NOT_EQUAL;
@@ -102,7 +159,7 @@ public final class Filters {
     }
 
     @SuppressWarnings("ReferenceEquality") // An expression with nothing to work out is kept, and not copied.
-    private Expr foldConstants(Expr expr) {
+    private Expr foldConstants(Expr expr, Folding folding) {
         if (!(expr instanceof Expr.Call call)) {
             return expr;
         }
@@ -110,13 +167,26 @@ public final class Filters {
         boolean changed = false;
         boolean constant = true;
         for (Expr operand : call.operands()) {
-            Expr folded = foldConstants(operand);
+            Expr folded = foldConstants(operand, folding);
             operands.add(folded);
             changed |= folded != operand;
             constant &= Literals.isLiteral(folded);
         }
         Expr folded = changed ? new Expr.Call(call.operator(), operands, call.type()) : call;
-        return constant && isCheap(call) ? literalOf(folded) : folded;
+        if (folding == Folding.NULLS_TOO && isNullIfAnyOperandIs(call) && operands.stream().anyMatch(Expr.NullLiteral.class::isInstance)) {
+            return new Expr.NullLiteral(call.type());
+        } else if (constant && isCheap(call)) {
+            return literalOf(folded);
+        } else if (folding == Folding.NUMBERS || call.operator() == Operator.LOOKUP) {
+            return folded;
+        } else if (constant && constants.work() < textWorkEnds) {
+            Expr made = literalOf(folded);
+            return made instanceof Expr.TextLiteral text && text.value().length() > LONGEST_MADE_TEXT ? folded : made;
+        }
+        Expr first = operands.get(0);
+        return call.operator().isComparison() && Literals.isLiteral(first) && !(first instanceof Expr.NullLiteral)
+                ? call(call.operator().mirrored(), List.of(operands.get(1), first))
+                : folded;
     }
 
     /** Text that is made could be far longer than the filter, and a search far costlier. A table's value is no constant. */

@@ -1,5 +1,9 @@
 package dev.millrace.engine.match;
 
+import dev.millrace.engine.expression.SafeLengths;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import dev.millrace.sql.plan.Scalar;
 import dev.millrace.records.ColumnType;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Operator;
@@ -22,22 +26,29 @@ final class Formulas {
         MEMBER,
         /** Any value or NULL. */
         UNKNOWN,
+        /** The same. Then the dimensions whose faults are the only ones that it can meet. */
+        OPAQUE,
         /** The same, with any faults. */
         FALLIBLE,
         /** Then the operand. It is never negative, which a product of two intervals cannot know. */
         SQUARE,
-        CALL
+        CALL,
+        /** A {@link Scalar}, which is in the header too. Then its arguments. */
+        FUNCTION
     }
 
     private static final Form[] FORMS = Form.values();
     private static final Operator[] OPERATORS = Operator.values();
+    private static final Scalar[] FUNCTIONS = Scalar.values();
     private static final ColumnType[] TYPES = ColumnType.values();
     private static final Expr TWO = new Expr.DoubleLiteral(2);
 
     private final Dimensions dimensions;
+    private final Implications implications;
 
-    Formulas(Dimensions dimensions) {
+    Formulas(Dimensions dimensions, Implications implications) {
         this.dimensions = dimensions;
+        this.implications = implications;
     }
 
     static Form form(long header) {
@@ -48,8 +59,12 @@ final class Formulas {
         return OPERATORS[(int) header >>> 8 & 0xFF];
     }
 
+    static Scalar function(long header) {
+        return FUNCTIONS[(int) header >>> 24];
+    }
+
     static ColumnType type(long header) {
-        return TYPES[(int) header >>> 16];
+        return TYPES[(int) header >>> 16 & 0xFF];
     }
 
     static int next(long[] formula, int at) {
@@ -81,12 +96,44 @@ final class Formulas {
         return false;
     }
 
-    void write(Expr expr, LongArrayList out) {
+    /** Whether {@link Intervals} can bound it by its operands. */
+    static boolean seesInto(Expr expr) {
+        if (!(expr instanceof Expr.Call call)) {
+            return true;
+        }
+        Scalar function = Scalar.calledBy(call);
+        if (function != null) {
+            return IntervalFunctions.bounds(function)
+                    || (function.family == Scalar.Family.EXTREME && call.type() != ColumnType.VARCHAR);
+        }
+        return call.operator() == Operator.IS_NULL
+                || (call.type() != ColumnType.VARCHAR
+                        && call.operands().stream().noneMatch(operand -> operand.type() == ColumnType.VARCHAR));
+    }
+
+    /** Whether a small range of its operands gives a small range of values. */
+    static boolean isSmooth(Expr.Call call) {
+        Scalar function = Scalar.calledBy(call);
+        return seesInto(call)
+                && call.operator() != Operator.REMAINDER
+                && function != Scalar.BIT_AND
+                && function != Scalar.BIT_XOR;
+    }
+
+    /** @param hasOtherWay whether it is part of a condition that the index has {@linkplain Implications#hasWayTo a way to} */
+    void write(Expr expr, boolean hasOtherWay, LongArrayList out) {
         int at = out.size();
         out.add(0);
-        Form form = writeBody(expr, out);
+        Form form = writeBody(
+                expr, hasOtherWay || (expr.type() == ColumnType.BOOLEAN && implications.hasWayTo(expr)), out);
         Operator operator = expr instanceof Expr.Call call ? call.operator() : Operator.AND;
-        out.set(at, header(out.size() - at, expr.type(), operator, form));
+        long function = form == Form.FUNCTION ? code(Scalar.of((Expr.Call) expr)) << 24 : 0;
+        out.set(at, header(out.size() - at, expr.type(), operator, form) | function);
+    }
+
+    /** Writes a condition of which nothing is known. */
+    static void writeUnknown(LongArrayList out) {
+        out.add(header(1, ColumnType.BOOLEAN, Operator.OR, Form.UNKNOWN));
     }
 
     /** Writes a condition that is TRUE for some keys, and of which nothing is known for others. */
@@ -95,14 +142,14 @@ final class Formulas {
         out.add(header(memberWords + 2, ColumnType.BOOLEAN, Operator.OR, Form.CALL));
         out.add(header(memberWords, ColumnType.BOOLEAN, Operator.OR, Form.MEMBER));
         Box.append(dimension.id, keys, out);
-        out.add(header(1, ColumnType.BOOLEAN, Operator.OR, Form.UNKNOWN));
+        writeUnknown(out);
     }
 
     private static long header(int words, ColumnType type, Operator operator, Form form) {
         return (long) words << Integer.SIZE | code(type) << 16 | code(operator) << 8 | code(form);
     }
 
-    private Form writeBody(Expr expr, LongArrayList out) {
+    private Form writeBody(Expr expr, boolean hasOtherWay, LongArrayList out) {
         if (expr instanceof Expr.NullLiteral) {
             return Form.NULL;
         } else if (expr instanceof Expr.LongLiteral integer) {
@@ -112,26 +159,62 @@ final class Formulas {
             out.add(Double.doubleToRawLongBits(real.value()));
             return Form.CONSTANT;
         }
-        Membership membership = expr.type() == ColumnType.BOOLEAN ? Membership.of(expr, dimensions) : null;
+        Membership membership = expr.type() == ColumnType.BOOLEAN ? Membership.of(expr, hasOtherWay, dimensions) : null;
         if (membership != null && membership.keys().length > 0 && !asksAboutNull(expr)) {
             Box.append(membership.dimension().id, membership.keys(), out);
             return Form.MEMBER;
         }
-        Dimension dimension = dimensions.acquire(expr, Dimensions.Use.OPERAND);
+        Dimension dimension = dimensions.acquire(expr, Dimensions.Use.OPERAND.unless(hasOtherWay && !seesInto(expr)));
         if (dimension != null) {
             out.add(dimension.id);
             return Form.DIMENSION;
-        } else if (!(expr instanceof Expr.Call call && isNumeric(call))) {
-            return Filters.mayFault(expr) ? Form.FALLIBLE : Form.UNKNOWN;
+        } else if (!(expr instanceof Expr.Call call && seesInto(call))) {
+            return Filters.mayFault(expr) ? writeOpaque((Expr.Call) expr, out) : Form.UNKNOWN;
         } else if (isSquare(call)) {
-            write(call.operands().get(0), out);
+            write(call.operands().get(0), hasOtherWay, out);
             return Form.SQUARE;
         } else {
-            for (Expr operand : call.operands()) {
-                write(operand, out);
+            boolean isFunction = call.operator() == Operator.FUNCTION;
+            for (Expr operand : isFunction ? Scalar.argumentsOf(call) : call.operands()) {
+                write(operand, hasOtherWay, out);
             }
-            return Form.CALL;
+            return isFunction ? Form.FUNCTION : Form.CALL;
         }
+    }
+
+    private Form writeOpaque(Expr.Call call, LongArrayList out) {
+        Set<Dimension> hazards = new LinkedHashSet<>();
+        if (!addHazardsOf(call, hazards)) {
+            return Form.FALLIBLE;
+        }
+        for (Dimension hazard : hazards) {
+            out.add(header(2, hazard.type, Operator.AND, Form.DIMENSION));
+            out.add(hazard.id);
+        }
+        return Form.OPAQUE;
+    }
+
+    /** Adds dimensions such that the call cannot fault in a row where none of them does. Returns false if there are none such. */
+    private boolean addHazardsOf(Expr.Call call, Set<Dimension> hazards) {
+        int safeLength = Filters.mayFaultItself(call) ? SafeLengths.of(call) : SafeLengths.ANY;
+        if (safeLength == SafeLengths.NONE) {
+            return false;
+        }
+        for (Expr operand : call.operands()) {
+            Dimension hazard;
+            if (safeLength != SafeLengths.ANY && SafeLengths.mayBeLong(operand)) {
+                hazard = dimensions.acquireLength(operand, safeLength, Dimensions.Use.KEY);
+            } else if (!Filters.mayFault(operand) || addHazardsOf((Expr.Call) operand, hazards)) {
+                continue;
+            } else {
+                hazard = dimensions.acquire(operand, Dimensions.Use.BOUNDED);
+            }
+            if (hazard == null) {
+                return false;
+            }
+            hazards.add(hazard);
+        }
+        return true;
     }
 
     /** Such a condition is not NULL where its dimension is, as a member is taken to be. */
@@ -140,12 +223,6 @@ final class Formulas {
                 && (call.operator() == Operator.IS_NULL
                         || (call.operator() == Operator.NOT
                                 && asksAboutNull(call.operands().get(0))));
-    }
-
-    private static boolean isNumeric(Expr.Call call) {
-        return call.operator() == Operator.IS_NULL
-                || (call.type() != ColumnType.VARCHAR
-                        && call.operands().stream().noneMatch(operand -> operand.type() == ColumnType.VARCHAR));
     }
 
     /** StrictMath's POWER(x, 2) is exactly x * x. */
@@ -157,7 +234,7 @@ final class Formulas {
 
     private static int nextHeader(long[] formula, int at) {
         Form form = form(formula[at]);
-        return form == Form.CALL || form == Form.SQUARE ? at + 1 : next(formula, at);
+        return form == Form.CALL || form == Form.FUNCTION || form == Form.SQUARE || form == Form.OPAQUE ? at + 1 : next(formula, at);
     }
 
     private static int dimensionAt(long[] formula, int at) {

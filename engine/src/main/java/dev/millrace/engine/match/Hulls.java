@@ -1,5 +1,8 @@
 package dev.millrace.engine.match;
 
+import dev.millrace.sql.plan.Expr;
+import java.util.function.Function;
+import java.util.ArrayList;
 import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
 import it.unimi.dsi.fastutil.ints.IntSortedSet;
 import java.util.Arrays;
@@ -10,7 +13,7 @@ import java.util.List;
  * interval arithmetic. On one dimension it is moved to the very key where the answer changes, so that no formula is left.
  *
  * <p>A box must not turn away a row that would fault, and nearly any sum can overflow. So the box is for <em>tame</em> rows, whose
- * values are not absurdly large and have met no fault. A second term keeps the formula as it was, for <em>wild</em> rows alone.
+ * values are not absurdly large or long, and have met no fault. A second term keeps the formula as it was, for <em>wild</em> rows alone.
  */
 final class Hulls {
     private static final int LONGEST_CONDITION = 256;
@@ -46,21 +49,27 @@ final class Hulls {
         return false;
     }
 
-    /** Terms that stand for this one. No row is in the boxes of two of them. */
-    List<Draft> of(Draft term) {
+    /**
+     * Terms that stand for this one. A wild row is in the box of only the last.
+     *
+     * @param narrower gives the boxes that a condition implies where nothing faults
+     */
+    List<Draft> of(Draft term, Function<Expr, Cover> narrower) {
         if (term.formula.isEmpty()) {
             return List.of(term);
         }
         long[] formula = term.formula.toLongArray();
         Draft hull = new Draft();
+        List<Draft> boxes = List.of(term.withoutFormula());
+        boolean overlaps = false;
         IntSortedSet needTaming = new IntAVLTreeSet();
         int[] tamed = null;
         int at = 0;
-        for (; at < formula.length; at = Formulas.next(formula, at)) {
+        for (int index = 0; at < formula.length; at = Formulas.next(formula, at), index++) {
             long[] condition = Arrays.copyOfRange(formula, at, Formulas.next(formula, at));
             cell.reset(dimensions.limit());
             boolean mayFault = mayFault(condition, false);
-            if (condition.length > LONGEST_CONDITION || (mayFault && mayFault(condition, true))) {
+            if (mayFault && mayFault(condition, true)) {
                 break;
             }
             int[] read = Formulas.dimensionsOf(condition);
@@ -73,6 +82,12 @@ final class Hulls {
                 needTaming.add(ratio.quotient().id);
                 hull.require(ratio.quotient().id, ratio.keys());
             }
+            Cover cover = outcome == Outcome.EXACT ? Cover.EVERYTHING : narrower.apply(term.conditions.get(index));
+            if (cover.narrows() && cover.isAffordableWith(boxes)) {
+                boxes = TermPlanner.times(boxes, cover.boxes());
+                overlaps |= cover.overlaps();
+                outcome = cover.isExact() ? Outcome.EXACT : Outcome.ROUGH;
+            }
             tamed = outcome == Outcome.NOTHING ? tamed : needTaming.toIntArray();
             if (ratio != null && ratio.sureKeys().length > 0) {
                 Formulas.writeSureWithin(ratio.quotient(), ratio.sureKeys(), hull.formula);
@@ -81,28 +96,33 @@ final class Hulls {
             }
         }
         hull.formula.addElements(hull.formula.size(), formula, at, formula.length - at);
-        return tamed == null ? List.of(term) : withWildRows(term, hull, tamed);
-    }
-
-    private List<Draft> withWildRows(Draft term, Draft hull, int[] tamed) {
-        Draft tame = new Draft().and(term);
-        tame.formula.clear();
-        tame.and(hull);
-        if (tamed.length == 0) {
-            return List.of(tame);
-        }
-        Dimension wildness = dimensions.acquireWildness(tamed);
-        if (wildness == null) {
+        if (tamed == null) {
             return List.of(term);
         }
-        if (Arrays.stream(tamed).allMatch(hull::constrains)) {
-            // That keeps it among the terms that have no arithmetic.
-            Arrays.stream(tamed).forEach(id -> tame.require(id, Keys.tame(dimensions.get(id).holdsDoubles)));
-        } else {
-            tame.require(wildness.id, Keys.others(WILD));
+        for (Draft box : boxes) {
+            box.overlaps = overlaps;
+            box.sharesFaults = overlaps && at < formula.length;
         }
-        term.require(wildness.id, WILD);
-        return List.of(tame, term);
+        return withWildRows(term, hull, boxes, tamed);
+    }
+
+    private List<Draft> withWildRows(Draft term, Draft hull, List<Draft> boxes, int[] tamed) {
+        List<Draft> terms = new ArrayList<>(boxes);
+        if (tamed.length > 0) {
+            Dimension wildness = dimensions.acquireWildness(tamed);
+            if (wildness == null) {
+                return List.of(term);
+            } else if (Arrays.stream(tamed).allMatch(hull::constrains)) {
+                // That keeps it among the terms that have no arithmetic.
+                Arrays.stream(tamed).forEach(id -> hull.require(id, Keys.tame(dimensions.get(id).holdsDoubles)));
+            } else {
+                hull.require(wildness.id, Keys.others(WILD));
+            }
+            term.require(wildness.id, WILD);
+            terms.add(term);
+        }
+        boxes.forEach(box -> box.and(hull));
+        return terms;
     }
 
     /** What it assumes holds until the next call. */
@@ -115,6 +135,9 @@ final class Hulls {
         if (Formulas.form(condition[0]) == Formulas.Form.MEMBER) {
             into.require(read[0], Arrays.copyOfRange(condition, 2, condition.length));
             return Outcome.EXACT;
+        }
+        if (condition.length > LONGEST_CONDITION) {
+            return Outcome.NOTHING;
         }
         HullGuess guess = new HullGuess(condition, true, read, intervals);
         Outcome outcome = Outcome.NOTHING;

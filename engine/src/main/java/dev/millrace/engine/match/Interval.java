@@ -44,6 +44,20 @@ final class Interval {
         }
     }
 
+    /** Becomes the greater or the lesser of the two. NULL gives way to any value. */
+    void keepExtreme(Interval other, boolean greater) {
+        boolean both = hasValues() && other.hasValues();
+        double least = greater ? Math.max(low, other.low) : Math.min(low, other.low);
+        double most = greater ? Math.max(high, other.high) : Math.min(high, other.high);
+        boolean mayBeOwn = other.mayBeNull && hasValues();
+        boolean mayBeOthers = mayBeNull && other.hasValues();
+        double none = Double.POSITIVE_INFINITY;
+        set(
+                Math.min(both ? least : none, Math.min(mayBeOwn ? low : none, mayBeOthers ? other.low : none)),
+                Math.max(both ? most : -none, Math.max(mayBeOwn ? high : -none, mayBeOthers ? other.high : -none)),
+                mayBeNull && other.mayBeNull);
+    }
+
     void keepWithin(double magnitude) {
         set(Math.max(low, -magnitude), Math.min(high, magnitude), mayBeNull);
         if (!hasValues()) {
@@ -193,11 +207,11 @@ final class Interval {
         return magnitude() < (type == ColumnType.DOUBLE ? Double.POSITIVE_INFINITY : TWO_TO_THE_63);
     }
 
-    private double magnitude() {
+    double magnitude() {
         return Math.max(Math.abs(low), Math.abs(high));
     }
 
-    private void span(double first, double second, double third, double fourth) {
+    void span(double first, double second, double third, double fourth) {
         low = Math.min(Math.min(first, second), Math.min(third, fourth));
         high = Math.max(Math.max(first, second), Math.max(third, fourth));
     }
@@ -207,7 +221,7 @@ final class Interval {
         return digits >= 0 && Math.abs(value) >= EXACT_IN_A_DOUBLE ? value : Rounding.round(value, digits);
     }
 
-    private static double truncate(double value) {
+    static double truncate(double value) {
         return value < 0 ? Math.ceil(value) : Math.floor(value);
     }
 }

@@ -1,5 +1,6 @@
 package dev.millrace.engine.match;
 
+import dev.millrace.sql.plan.Scalar;
 import dev.millrace.sql.plan.Operator;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
@@ -60,7 +61,7 @@ final class Intervals {
 
     /** @param forAll whether the evaluator works it out exactly once for every row */
     private Interval evaluate(int at, int depth, boolean forAll) {
-        if (depth == byDepth.size()) {
+        while (depth >= byDepth.size()) {
             byDepth.add(new Interval());
         }
         Interval result = byDepth.get(depth);
@@ -75,6 +76,13 @@ final class Intervals {
             case DIMENSION -> read(dimensions.get((int) formula[at + 1]), forAll, result);
             case MEMBER -> member(at + 1, forAll, result);
             case UNKNOWN -> result.setAnything(Formulas.type(header));
+            case OPAQUE -> {
+                for (int hazard = at + 1; hazard < Formulas.next(formula, at); hazard = Formulas.next(formula, hazard)) {
+                    evaluate(hazard, depth, false);
+                }
+                result.setAnything(Formulas.type(header));
+            }
+            case FUNCTION -> function(at, depth, forAll, result);
             case FALLIBLE -> mayFault = true;
             case SQUARE -> {
                 evaluate(at + 1, depth, false);
@@ -168,6 +176,32 @@ final class Intervals {
             } else {
                 mayFault = !result.apply(operator, right, Formulas.type(formula[at]));
             }
+        }
+    }
+
+    private void function(int at, int depth, boolean forAll, Interval result) {
+        Scalar function = Formulas.function(formula[at]);
+        int end = Formulas.next(formula, at);
+        evaluate(at + 1, depth, forAll);
+        boolean isExtreme = function.family == Scalar.Family.EXTREME;
+        Interval second = result;
+        Interval last = result;
+        for (int next = Formulas.next(formula, at + 1); next < end && !mayFault; next = Formulas.next(formula, next)) {
+            boolean isSecond = next == Formulas.next(formula, at + 1);
+            last = evaluate(next, depth + (isSecond ? 1 : 2), forAll);
+            second = isSecond ? last : second;
+            if (isExtreme) {
+                result.keepExtreme(last, function == Scalar.GREATEST);
+            }
+        }
+        if (mayFault || isExtreme) {
+            return;
+        }
+        if (result.hasValues() && second.hasValues() && last.hasValues()) {
+            result.mayBeNull |= second.mayBeNull || last.mayBeNull;
+            mayFault = !IntervalFunctions.apply(function, result, second, last);
+        } else {
+            result.setNothing(true);
         }
     }
 

@@ -23,8 +23,9 @@ public enum Lookup {
             return NONE;
         }
         Dimensions dimensions = new Dimensions();
+        Filters filters = new Filters();
         return new TermPlanner(dimensions)
-                .plan(new Filters().normalise(filter)).terms().stream()
+                .plan(filters.withTextsMade(filters.normalise(filter))).terms().stream()
                         .map(term -> of(term, dimensions))
                         .max(Comparator.naturalOrder())
                         .orElse(BY_VALUE);

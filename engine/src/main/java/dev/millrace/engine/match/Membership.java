@@ -13,13 +13,17 @@ record Membership(Dimension dimension, long[] keys) {
     /** Doubles hold every integer up to this. */
     private static final double EXACT_IN_A_DOUBLE = 0x1p53;
 
-    /** Null unless it compares a dimension with literals, or is a dimension. With IS NULL, only if it cannot fault. */
-    static @Nullable Membership of(Expr condition, Dimensions dimensions) {
+    /**
+     * Null unless it compares a dimension with literals, or is a dimension. With IS NULL, only if it cannot fault.
+     *
+     * @param hasOtherWay whether the index could do without a dimension
+     */
+    static @Nullable Membership of(Expr condition, boolean hasOtherWay, Dimensions dimensions) {
         boolean negated = condition instanceof Expr.Call not && not.operator() == Operator.NOT;
         Expr plain = negated ? ((Expr.Call) condition).operands().get(0) : condition;
-        Membership membership = plain instanceof Expr.Call call ? ofCall(call, dimensions) : null;
+        Membership membership = plain instanceof Expr.Call call ? ofCall(call, hasOtherWay, dimensions) : null;
         if (membership == null) {
-            membership = of(plain, Dimensions.Use.OPERAND, Keys.point(1), dimensions);
+            membership = of(plain, Dimensions.Use.OPERAND.unless(hasOtherWay), Keys.point(1), dimensions);
         }
         if (membership == null || !negated) {
             return membership;
@@ -28,22 +32,23 @@ record Membership(Dimension dimension, long[] keys) {
         return new Membership(membership.dimension, asksForNull ? Keys.VALUES : Keys.otherValues(membership.keys));
     }
 
-    private static @Nullable Membership ofCall(Expr.Call call, Dimensions dimensions) {
+    private static @Nullable Membership ofCall(Expr.Call call, boolean hasOtherWay, Dimensions dimensions) {
+        Dimensions.Use asKey = Dimensions.Use.KEY.unless(hasOtherWay);
         Operator operator = call.operator();
         Expr value = call.operands().get(0);
         List<Expr> literals = call.operands().subList(1, call.operands().size());
         if (operator == Operator.IS_NULL) {
-            return Filters.mayFault(value) ? null : of(value, Dimensions.Use.KEY, Keys.point(Keys.NULL), dimensions);
+            return Filters.mayFault(value) ? null : of(value, asKey, Keys.point(Keys.NULL), dimensions);
         } else if (operator == Operator.EQUAL || operator == Operator.IN || operator == Operator.NOT_EQUAL) {
             Membership listed = value.type() == ColumnType.VARCHAR
-                    ? ofTexts(value, literals, dimensions)
-                    : of(value, Dimensions.Use.KEY, numbers(Operator.EQUAL, value, literals), dimensions);
+                    ? ofTexts(value, asKey, literals, dimensions)
+                    : of(value, asKey, numbers(Operator.EQUAL, value, literals), dimensions);
             return listed != null && operator == Operator.NOT_EQUAL
                     ? new Membership(listed.dimension, Keys.otherValues(listed.keys))
                     : listed;
         }
         return operator.isComparison()
-                ? of(value, Dimensions.Use.BOUNDED, numbers(operator, value, literals), dimensions)
+                ? of(value, Dimensions.Use.BOUNDED.unless(hasOtherWay), numbers(operator, value, literals), dimensions)
                 : null;
     }
 
@@ -53,9 +58,9 @@ record Membership(Dimension dimension, long[] keys) {
         return keys == null || dimension == null ? null : new Membership(dimension, keys);
     }
 
-    private static @Nullable Membership ofTexts(Expr value, List<Expr> literals, Dimensions dimensions) {
+    private static @Nullable Membership ofTexts(Expr value, Dimensions.Use use, List<Expr> literals, Dimensions dimensions) {
         Dimension dimension =
-                literals.get(0) instanceof Expr.TextLiteral ? dimensions.acquire(value, Dimensions.Use.KEY) : null;
+                literals.get(0) instanceof Expr.TextLiteral ? dimensions.acquire(value, use) : null;
         if (dimension == null) {
             return null;
         }

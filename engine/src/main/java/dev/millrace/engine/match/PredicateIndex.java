@@ -1,5 +1,6 @@
 package dev.millrace.engine.match;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import dev.millrace.records.ColumnBatch;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Operator;
@@ -35,9 +36,26 @@ public final class PredicateIndex {
 
     /** Returns what to {@link #remove} later. */
     public Term add(Expr filter, int template, int slot, Shortcut allowed) {
-        TermPlanner.Plan plan = planner.plan(filters.normalise(filter));
-        Term added = new Term(all.next(), template, slot, dimensions.takeHeld());
+        Term added = new Term(all.next(), template, slot);
         all.add(added);
+        enter(added, filters.withTextsMade(filters.normalise(filter)), allowed);
+        for (Demand.Waiter waiter : dimensions.demand.finish(added, filter, allowed)) {
+            // One on a route is as cheap as can be, and the sink may know it as a rung.
+            if (waiter.term().equals(all.find(waiter.term().id)) && waiter.term().place == null) {
+                withdraw(waiter.term());
+                enter(waiter.term(), filters.withTextsMade(filters.normalise(waiter.filter())), waiter.allowed());
+                dimensions.demand.forgetAsks();
+            }
+        }
+        return added;
+    }
+
+    private void enter(Term added, Expr filter, Shortcut allowed) {
+        int template = added.template;
+        int slot = added.slot;
+        TermPlanner.Plan plan = planner.plan(filter);
+        added.held = dimensions.takeHeld();
+        added.ids = IntArrays.EMPTY_ARRAY;
         IntArrayList ids = new IntArrayList(plan.terms().size());
         for (Draft draft : plan.terms()) {
             long[] box = draft.box();
@@ -48,7 +66,7 @@ public final class PredicateIndex {
             KeyRoute.Place place = isWhole ? KeyRoute.Place.of(box, dimensions, template, slot) : null;
             if (place != null && addToRoute(place, allowed)) {
                 added.place = place;
-                return added;
+                return;
             }
             ids.add(terms.add(box, draft.formula.toLongArray(), template, slot));
         }
@@ -56,11 +74,14 @@ public final class PredicateIndex {
             addToTree(ids, plan);
         }
         added.ids = ids.toIntArray();
-        return added;
     }
 
     public void remove(Term filter) {
         all.remove(filter.id);
+        withdraw(filter);
+    }
+
+    private void withdraw(Term filter) {
         KeyRoute.Place place = filter.place;
         if (place != null && !Objects.requireNonNull(routes.get(place.shape())).remove(place)) {
             routes.remove(place.shape());
@@ -135,12 +156,11 @@ public final class PredicateIndex {
 
     private void addToTree(IntArrayList ids, TermPlanner.Plan plan) {
         List<Expr> conditions = plan.residual();
-        boolean mayFault = conditions.stream().anyMatch(Filters::mayFault);
         long residual = Terms.NONE;
         for (int id : ids.toIntArray()) {
             // An alternative whose hull is empty has no term, but may still spare a row the faults of the next.
             if (plan.overlaps()) {
-                terms.setOwner(id, ids.getInt(0), mayFault);
+                terms.setOwner(id, ids.getInt(0), plan.sharesFaults());
             }
             // A term without a formula settles its filter, unless the faults of the others must be counted.
             if (terms.formulas[id].length > 0 || !terms.isConclusive(id)) {

@@ -10,15 +10,14 @@ public final class Term {
     final int slot;
 
     /** See {@link Dimensions#takeHeld}. */
-    final int[] held;
+    int[] held = IntArrays.EMPTY_ARRAY;
 
     int[] ids = IntArrays.EMPTY_ARRAY;
     KeyRoute.@Nullable Place place;
 
-    Term(int id, int template, int slot, int[] held) {
+    Term(int id, int template, int slot) {
         this.id = id;
         this.template = template;
         this.slot = slot;
-        this.held = held;
     }
 }

@@ -1,5 +1,8 @@
 package dev.millrace.engine.match;
 
+import java.util.HashSet;
+import java.util.Set;
+import dev.millrace.engine.sharing.Exprs;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Literals;
 import dev.millrace.sql.plan.Operator;
@@ -15,27 +18,39 @@ final class TermPlanner {
 
     private static final int FREE_SIZE = 256;
     private static final int MOST_KEPT_APART = 4;
+    private static final int DEEPEST = 24;
 
     /** What one of those may take in a term. */
     private static final int WORDS_EACH = 3;
 
     /**
      * @param overlaps whether a row may be in the boxes of several terms
+     * @param sharesFaults whether such a row may meet faults that one of those terms does not know of
      * @param residual the filter's conditions that the terms' boxes do not settle
      */
-    record Plan(List<Draft> terms, boolean overlaps, List<Expr> residual) {}
+    record Plan(List<Draft> terms, boolean overlaps, boolean sharesFaults, List<Expr> residual) {}
 
     private final Dimensions dimensions;
     private final Formulas formulas;
     private final TextConditions texts;
     private final Hulls hulls;
+    private final Implications implications = new Implications();
 
     /** Of the filter in hand. */
     private boolean mayOverlap;
 
+    /** Whether only a {@link Cover} is wanted. Faults are then nobody's concern, and a formula only says that a box is not exact. */
+    private boolean covers;
+
+    /** How many implications deep the condition in hand is. */
+    private int depth;
+
+    /** The conditions that have too many alternatives to be multiplied out. */
+    private final Set<Expr> tooLarge = new HashSet<>(0);
+
     TermPlanner(Dimensions dimensions) {
         this.dimensions = dimensions;
-        formulas = new Formulas(dimensions);
+        formulas = new Formulas(dimensions, implications);
         texts = new TextConditions(dimensions);
         hulls = new Hulls(dimensions);
     }
@@ -43,28 +58,51 @@ final class TermPlanner {
     Plan plan(Expr filter) {
         List<Expr> residual = new ArrayList<>();
         mayOverlap = false;
+        implications.begin((long) GROWTH * Exprs.sizeOf(filter) + FREE_SIZE);
         List<Draft> alternatives = allOf(Filters.operandsOf(Operator.AND, filter), residual);
+        boolean overlaps = mayOverlap && alternatives.size() > 1;
         List<Draft> terms = new ArrayList<>();
-        alternatives.forEach(term -> terms.addAll(hulls.of(term)));
-        return new Plan(terms, mayOverlap && alternatives.size() > 1, residual);
+        alternatives.forEach(term -> terms.addAll(hulls.of(term, this::coverOf)));
+        tooLarge.clear();
+        implications.begin(0);
+        return new Plan(
+                terms,
+                overlaps || terms.stream().anyMatch(term -> term.overlaps),
+                (overlaps || terms.stream().anyMatch(term -> term.sharesFaults))
+                        && residual.stream().anyMatch(Filters::mayFault),
+                residual);
+    }
+
+    private Cover coverOf(Expr condition) {
+        if (tooLarge.contains(condition)) {
+            return Cover.EVERYTHING;
+        }
+        covers = true;
+        mayOverlap = false;
+        List<Draft> choices = allOf(Filters.operandsOf(Operator.AND, condition), new ArrayList<>());
+        covers = false;
+        return new Cover(
+                choices.stream().map(Draft::withoutFormula).toList(),
+                choices.stream().allMatch(choice -> choice.formula.isEmpty()),
+                mayOverlap && choices.size() > 1);
     }
 
     private List<Draft> allOf(List<Expr> conditions, List<Expr> residual) {
         long size = 0;
         for (Expr condition : conditions) {
-            size += sizeOf(condition);
+            size += Exprs.sizeOf(condition);
         }
         List<Draft> product = List.of(new Draft());
         boolean mayHaveFaulted = false;
-        for (Expr condition : texts.takeRanges(conditions, product.get(0))) {
+        for (Expr condition : texts.takeRanges(conditions, covers, product.get(0))) {
             // After a fault may have been met, a box must not turn the row away.
             List<Draft> choices = mayHaveFaulted ? List.of(formulaOf(condition)) : choicesOf(condition);
-            mayHaveFaulted = mayHaveFaulted || Filters.mayFault(condition);
+            mayHaveFaulted = mayHaveFaulted || (!covers && Filters.mayFault(condition));
             // Each term also takes the other conditions.
             if (choices.size() > 1
-                    && (long) product.size() * choices.size() * (size - sizeOf(condition))
+                    && (long) product.size() * choices.size() * (size - Exprs.sizeOf(condition))
                             > GROWTH * size + FREE_SIZE) {
-                choices = List.of(formulaOf(condition));
+                choices = leaveWhole(condition);
             }
             if (choices.stream().anyMatch(choice -> !choice.formula.isEmpty())) {
                 residual.add(condition);
@@ -80,7 +118,7 @@ final class TermPlanner {
         }
         List<Expr> alternatives = Filters.operandsOf(Operator.OR, condition);
         if (alternatives.size() == 1) {
-            return List.of(termOf(condition));
+            return termsOf(condition);
         }
         List<Draft> choices = new ArrayList<>();
         Int2ObjectLinkedOpenHashMap<List<long[]>> setsByDimension = new Int2ObjectLinkedOpenHashMap<>();
@@ -112,33 +150,54 @@ final class TermPlanner {
             }
         }
         // Growth at each level of a deep nest would compound.
-        return wordsOf(choices) > WORDS_EACH * ((long) GROWTH * sizeOf(condition) + FREE_SIZE)
-                ? List.of(formulaOf(condition))
+        return wordsOf(choices) > WORDS_EACH * ((long) GROWTH * Exprs.sizeOf(condition) + FREE_SIZE)
+                ? leaveWhole(condition)
                 : choices;
     }
 
+    private List<Draft> leaveWhole(Expr condition) {
+        tooLarge.add(condition);
+        return List.of(formulaOf(condition));
+    }
+
     /** Of a condition that is neither AND nor OR. */
-    private Draft termOf(Expr condition) {
-        if (Filters.mayFault(condition)) {
-            return formulaOf(condition);
+    private List<Draft> termsOf(Expr condition) {
+        if (!covers && Filters.mayFault(condition)) {
+            return List.of(formulaOf(condition));
         }
         Draft draft = new Draft();
-        Membership membership = Membership.of(condition, dimensions);
+        Membership membership = Membership.of(condition, implications.hasWayTo(condition), dimensions);
         if (membership != null) {
             draft.require(membership.dimension().id, membership.keys());
-        } else if (!texts.requireParts(condition, draft)) {
-            formulas.write(condition, draft.formula);
+            return List.of(draft);
+        } else if (texts.requireParts(condition, draft)) {
+            return List.of(draft);
         }
-        return draft;
+        Implied implied = covers && depth < DEEPEST ? implications.take(condition) : null;
+        if (implied == null || !implied.isExact()) {
+            draft.and(formulaOf(condition));
+        }
+        if (implied == null) {
+            return List.of(draft);
+        }
+        depth++;
+        List<Draft> choices = allOf(Filters.operandsOf(Operator.AND, implied.condition()), new ArrayList<>());
+        depth--;
+        return times(List.of(draft), choices);
     }
 
     private Draft formulaOf(Expr condition) {
         Draft draft = new Draft();
-        formulas.write(condition, draft.formula);
+        if (covers) {
+            Formulas.writeUnknown(draft.formula);
+        } else {
+            formulas.write(condition, false, draft.formula);
+        }
+        draft.conditions.add(condition);
         return draft;
     }
 
-    private static List<Draft> times(List<Draft> firsts, List<Draft> seconds) {
+    static List<Draft> times(List<Draft> firsts, List<Draft> seconds) {
         List<Draft> product = new ArrayList<>(firsts.size() * seconds.size());
         for (Draft first : firsts) {
             for (Draft second : seconds) {
@@ -148,21 +207,11 @@ final class TermPlanner {
         return product;
     }
 
-    private static long wordsOf(List<Draft> drafts) {
+    static long wordsOf(List<Draft> drafts) {
         long words = 0;
         for (Draft draft : drafts) {
             words += draft.words();
         }
         return words;
-    }
-
-    private static int sizeOf(Expr expr) {
-        int size = 1;
-        if (expr instanceof Expr.Call call) {
-            for (Expr operand : call.operands()) {
-                size += sizeOf(operand);
-            }
-        }
-        return size;
     }
 }

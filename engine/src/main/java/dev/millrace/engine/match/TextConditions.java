@@ -28,7 +28,7 @@ final class TextConditions {
         this.dimensions = dimensions;
     }
 
-    /** Adds what a LIKE or NOT LIKE that cannot fault implies, and returns whether that is all that it says. */
+    /** Adds what a LIKE or NOT LIKE implies where nothing faults, and returns whether that is all that it says. */
     boolean requireParts(Expr condition, Draft into) {
         boolean negated = condition instanceof Expr.Call not && not.operator() == Operator.NOT;
         if (!((negated ? ((Expr.Call) condition).operands().get(0) : condition) instanceof Expr.Call like
@@ -62,7 +62,7 @@ final class TextConditions {
     }
 
     /** Adds what the conditions' bounds on texts imply, and returns the conditions that say more than that. */
-    List<Expr> takeRanges(List<Expr> conditions, Draft into) {
+    List<Expr> takeRanges(List<Expr> conditions, boolean ignoresFaults, Draft into) {
         Map<Expr, Expr.Call> lows = new LinkedHashMap<>();
         Map<Expr, Expr.Call> highs = new LinkedHashMap<>();
         for (Expr condition : conditions) {
@@ -70,7 +70,7 @@ final class TextConditions {
                     && call.operator().isComparison()
                     && call.operator().holdsFor(1) != call.operator().holdsFor(-1)
                     && call.operands().get(1) instanceof Expr.TextLiteral
-                    && !Filters.mayFault(call)) {
+                    && (ignoresFaults || !Filters.mayFault(call))) {
                 (call.operator().holdsFor(1) ? lows : highs).put(call.operands().get(0), call);
             }
         }

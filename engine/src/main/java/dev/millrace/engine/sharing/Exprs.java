@@ -1,5 +1,7 @@
 package dev.millrace.engine.sharing;
 
+import org.jspecify.annotations.Nullable;
+import dev.millrace.sql.plan.Scalar;
 import dev.millrace.sql.plan.Expr;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Collection;
@@ -43,12 +45,51 @@ public final class Exprs {
         return false;
     }
 
-    /** A hash that leaves out the literals. */
+    /** In columns, literals and operators. */
+    public static int sizeOf(Expr expr) {
+        int size = 1;
+        if (expr instanceof Expr.Call call) {
+            for (Expr operand : call.operands()) {
+                size += sizeOf(operand);
+            }
+        }
+        return size;
+    }
+
+    /** The outermost call that passes the test, and of those the leftmost. */
+    public static Expr.@Nullable Call firstCall(Expr expr, Predicate<Expr.Call> test) {
+        if (!(expr instanceof Expr.Call call)) {
+            return null;
+        }
+        Expr.Call found = test.test(call) ? call : null;
+        for (int i = 0; found == null && i < call.operands().size(); i++) {
+            found = firstCall(call.operands().get(i), test);
+        }
+        return found;
+    }
+
+    /** With another expression wherever it has this part. */
+    public static Expr replace(Expr expr, Expr part, Expr other) {
+        if (expr.equals(part)) {
+            return other;
+        }
+        return expr instanceof Expr.Call call
+                ? new Expr.Call(
+                        call.operator(),
+                        call.operands().stream()
+                                .map(operand -> replace(operand, part, other))
+                                .toList(),
+                        call.type())
+                : expr;
+    }
+
+    /** A hash that leaves out the literals, but for the names of functions. */
     public static int familyOf(Expr value) {
         if (!(value instanceof Expr.Call call)) {
             return value instanceof Expr.Input input ? HashCommon.mix(input.index() + 1) : 0;
         }
-        int hash = call.operator().name().hashCode();
+        Scalar function = Scalar.calledBy(call);
+        int hash = (function == null ? call.operator().name() : function.name()).hashCode();
         for (Expr operand : call.operands()) {
             hash = HashCommon.mix(31 * hash + familyOf(operand));
         }
@@ -56,7 +97,7 @@ public final class Exprs {
     }
 
     /** A hash that is the same in every JVM, which a record's own is not. Partitions, and so stored state, rest on it. */
-    static long mix(long hash, Expr expr) {
+    public static long mix(long hash, Expr expr) {
         if (expr instanceof Expr.Call call) {
             long mixed = mix(hash, call.operator().name().hashCode());
             for (Expr operand : call.operands()) {

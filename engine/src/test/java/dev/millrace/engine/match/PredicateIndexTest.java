@@ -32,18 +32,28 @@ class PredicateIndexTest {
     @MethodSource("seeds")
     void findsTheRowsAndFaultsThatEachFilterGivesAlone(int seed) {
         Random random = new Random(HashCommon.murmurHash3((long) seed));
-        RandomFilters filters = new RandomFilters(random);
+        comeAndGo(new RandomFilters(random), random, seed, 150, ColumnBatch.MAX_ROWS);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void doesSoHoweverTheyAreSpelt(int seed) {
+        Random random = new Random(HashCommon.murmurHash3(~(long) seed));
+        comeAndGo(new RandomFilters(random, true), random, seed, 40, 250);
+    }
+
+    private static void comeAndGo(RandomFilters filters, Random random, int seed, int mostAdded, int mostRows) {
         IndexRig rig = new IndexRig(RandomFilters.COLUMNS);
         IntArrayList slots = new IntArrayList();
         int templates = 1 + random.nextInt(4);
         for (int round = 0; round < 10; round++) {
-            for (int count = random.nextInt(round % 4 == 0 ? 150 : 10); count > 0; count--) {
+            for (int count = random.nextInt(round % 4 == 0 ? mostAdded : 10); count > 0; count--) {
                 slots.add(rig.add(filters.filter(), random.nextInt(templates)));
             }
             for (int count = random.nextInt(1 + slots.size() / (round == 6 ? 1 : 20)); count > 0; count--) {
                 rig.remove(slots.removeInt(random.nextInt(slots.size())));
             }
-            int size = random.nextBoolean() ? ColumnBatch.MAX_ROWS : 1 + random.nextInt(200);
+            int size = random.nextBoolean() ? mostRows : 1 + random.nextInt(200);
             filters.fill(rig.batch, size);
             if (seed % 3 > 0) {
                 rig.tagTexts(size);

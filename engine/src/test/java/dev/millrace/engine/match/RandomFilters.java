@@ -1,5 +1,6 @@
 package dev.millrace.engine.match;
 
+import dev.millrace.engine.expression.RandomRegexes;
 import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.ColumnVector;
 import java.util.ArrayList;
@@ -55,12 +56,19 @@ final class RandomFilters {
     private static final String[] STEMS = {"", "", "plant/north/line/", "plant/north/", "a".repeat(50)};
 
     private final Random random;
+    private final boolean hasAnySpelling;
     private final int span;
     private final int oddOneIn;
     private final List<String> shapes = new ArrayList<>();
 
     RandomFilters(Random random) {
+        this(random, false);
+    }
+
+    /** @param hasAnySpelling whether there are all the functions too, with {@code `} for a regular expression, and now and then a long text */
+    RandomFilters(Random random, boolean hasAnySpelling) {
         this.random = random;
+        this.hasAnySpelling = hasAnySpelling;
         span = new int[] {4, 30, 1000}[random.nextInt(3)];
         oddOneIn = new int[] {4, 30, 400}[random.nextInt(3)];
         for (int count = 1 + random.nextInt(random.nextBoolean() ? 2 : 20); count > 0; count--) {
@@ -81,6 +89,7 @@ final class RandomFilters {
                 case '^' -> filter.append(last);
                 case '@' -> filter.append('\'').append(text()).append('\'');
                 case '$' -> filter.append('\'').append(pattern()).append('\'');
+                case '`' -> filter.append('\'').append(RandomRegexes.draw(random)).append('\'');
                 default -> filter.append(next);
             }
         }
@@ -97,7 +106,7 @@ final class RandomFilters {
                     case INT -> vector.longs[row] = (int) integer();
                     case BOOLEAN -> vector.longs[row] = random.nextInt(2);
                     case DOUBLE -> vector.doubles[row] = real() + 0.0;
-                    case VARCHAR -> vector.texts[row] = text();
+                    case VARCHAR -> vector.texts[row] = hasAnySpelling ? anyText() : text();
                     default -> vector.longs[row] = integer();
                 }
                 if (hasNulls && random.nextInt(8) == 0) {
@@ -114,6 +123,9 @@ final class RandomFilters {
                     + (random.nextInt(3) == 0 ? joint + condition(0) : "") + ")";
         }
         String not = pick("", "", "", " NOT");
+        if (hasAnySpelling && random.nextInt(3) > 0) {
+            return (not.isEmpty() ? "(" : "NOT (") + spelling() + ")";
+        }
         return switch (random.nextInt(18)) {
             case 0 ->
                 pick(
@@ -159,6 +171,90 @@ final class RandomFilters {
             case 12 -> number(2) + comparison() + number(1);
             default -> number(1 + random.nextInt(2)) + comparison() + pick("#", "~");
         };
+    }
+
+    private String spelling() {
+        return switch (random.nextInt(8)) {
+            case 0, 1 -> pick(
+                            "REGEXP_LIKE(TEXT, `)",
+                            "REGEXP_LIKE(TEXT, `)",
+                            "REGEXP_LIKE(TEXT, `, 'i')",
+                            "REGEXP_COUNT(TEXT, `) COMPARED " + pick("0", "1", "#"),
+                            "REGEXP_SUBSTR(TEXT, `) " + pick("IS NOT NULL", "IS NULL", "= @"),
+                            "REGEXP_REPLACE(t, `, @" + pick(")", ", 'g')") + " COMPARED " + pick("t", "@"))
+                    .replace("TEXT", madeText())
+                    .replace("COMPARED", comparison());
+            case 2, 3 -> pick(
+                            "STARTS_WITH(TEXT, @)",
+                            "STRPOS(TEXT, @) COMPARED " + pick("0", "0", "1", "#"),
+                            "REPLACE(t, @, @) COMPARED t",
+                            "SPLIT_PART(TEXT, @, " + pick("1", "2", "-1", "-2", "#") + ") COMPARED ''",
+                            "TEXT " + pick("LIKE $", "ILIKE $", "= @", "= @ || @", "IN (@, @)", "BETWEEN @ AND @"),
+                            "TEXT IS DISTINCT FROM @",
+                            "LENGTH(TEXT) - # COMPARED k")
+                    .replace("TEXT", madeText())
+                    .replace("COMPARED", comparison());
+            case 4, 5 -> pick(
+                            "ONE IS " + pick("TRUE", "FALSE", "NOT TRUE", "NOT FALSE", "UNKNOWN"),
+                            "COALESCE(ONE, OTHER)",
+                            "ONE = OTHER",
+                            "CAST(ONE AS INT) + CAST(OTHER AS INT) COMPARED 1",
+                            "CASE WHEN ONE THEN " + pick("1", "x", "n / m") + " WHEN OTHER THEN 2 END COMPARED 1",
+                            "CASE WHEN ONE THEN OTHER ELSE " + pick("f", "TRUE", "NULL") + " END",
+                            "CASE WHEN ONE THEN @ ELSE t END COMPARED @",
+                            "NULLIF(" + pick("k, #", "t, @", "x, y", "n / m, #") + ") IS NULL")
+                    .replace("COMPARED", comparison())
+                    .replace("ONE", "(" + condition(random.nextInt(4) / 3) + ")")
+                    .replace("OTHER", "(" + condition(0) + ")");
+            default -> function(random.nextInt(4) == 0 ? function(real(0)) : real(random.nextInt(2)))
+                    + comparison()
+                    + pick("~", "~ / 10", "y");
+        };
+    }
+
+    private String function(String value) {
+        String whole = "CAST(" + value + " AS BIGINT)";
+        return switch (random.nextInt(5)) {
+            case 0, 1 -> pick("LN", "LOG10", "EXP", "CBRT", "SIGN", "TRUNC", "SIN", "COS", "TAN", "COT", "ASIN", "ACOS", "ATAN", "SINH", "COSH", "TANH")
+                    + "(" + value + pick(" - ~)", " * ~)", " / 9 - ~)");
+            case 2 -> pick("GREATEST", "LEAST", "ATAN2", "LOG")
+                    + pick("(" + value + ", ~)", "(~, " + value + ")", "(" + value + " - ~, y)");
+            case 3 -> pick(
+                    "(" + pick(whole, "n", "n - #") + pick(" & ", " | ", " << ", " >> ") + pick("#", "m", "3") + ")",
+                    "GREATEST(" + value + ", y, ~)",
+                    "TRUNC(" + value + " - ~, " + pick("1", "-1", "k") + ")");
+            default -> "CAST("
+                    + pick(
+                            "TO_TIMESTAMP(" + value + " + ~)",
+                            "DATE_BIN(INTERVAL '7 ms', CAST(n - # AS TIMESTAMP), CAST(m AS TIMESTAMP))",
+                            "CAST(n - # AS TIMESTAMP) + INTERVAL '" + random.nextInt(-30, 30) + " months'")
+                    + " AS BIGINT)";
+        };
+    }
+
+    private String madeText() {
+        return random.nextBoolean()
+                ? textual()
+                : pick(
+                        "TRIM(t)",
+                        "LTRIM(t, @)",
+                        "RTRIM(LOWER(t), 'a')",
+                        "LEFT(t, #)",
+                        "RIGHT(t, #)",
+                        "SUBSTR(t, #, 3)",
+                        "SUBSTR(t, 1, #)",
+                        "SPLIT_PART(t, '/', #)",
+                        "REPLACE(t, 'a', @)",
+                        "LPAD(t, 5)",
+                        "t || @ || t",
+                        "CAST(n / m AS VARCHAR)",
+                        "GREATEST(t, @)",
+                        "COALESCE(t, @)");
+    }
+
+    /** A few are long enough for some functions to fault. */
+    private String anyText() {
+        return random.nextInt(500) > 0 ? text() : "/ab".repeat(new int[] {45, 45, 200, 200, 700, 11_000}[random.nextInt(6)]) + text();
     }
 
     private String number(int depth) {

@@ -11,6 +11,7 @@ public final class Regex {
 
     private static final String IGNORE_CASE = "(?i)";
     private static final int MOST_GROUPS = 32;
+    private static final int MOST_FLAGS = 8;
 
     private final Pattern pattern;
     private final boolean ignoresCase;
@@ -18,10 +19,10 @@ public final class Regex {
 
     /** @throws IllegalArgumentException with a message for whoever wrote the pattern */
     public Regex(String source, String flags) {
-        if (!flags.matches("[gic]{0,8}")) {
+        if (flags.length() > MOST_FLAGS || flags.chars().anyMatch(flag -> "gic".indexOf(flag) < 0)) {
             throw new IllegalArgumentException("the only flags are i, c and g");
         }
-        ignoresCase = source.startsWith(IGNORE_CASE) || flags.lastIndexOf('i') > flags.lastIndexOf('c');
+        ignoresCase = ignoresCase(source, flags);
         dialect = new RegexDialect(withoutOption(source), ignoresCase);
         try {
             pattern = Pattern.compile(dialect.inRe2(), Pattern.DOTALL | (dialect.isLazy() ? 0 : Pattern.LONGEST_MATCH));
@@ -82,7 +83,11 @@ public final class Regex {
         return new RegexDialect(withoutOption(source), false).size();
     }
 
-    private static String withoutOption(String source) {
+    static boolean ignoresCase(String source, String flags) {
+        return source.startsWith(IGNORE_CASE) || flags.lastIndexOf('i') > flags.lastIndexOf('c');
+    }
+
+    static String withoutOption(String source) {
         return source.startsWith(IGNORE_CASE) ? source.substring(IGNORE_CASE.length()) : source;
     }
 

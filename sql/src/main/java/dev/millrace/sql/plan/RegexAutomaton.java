@@ -1,7 +1,6 @@
 package dev.millrace.sql.plan;
 
 import com.google.re2j.Pattern;
-import dev.millrace.records.Invariants;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -10,7 +9,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntUnaryOperator;
-import java.util.regex.Matcher;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,13 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class RegexAutomaton {
     static final int ACCEPT = 0;
 
-    private static final java.util.regex.Pattern ATOM =
-            java.util.regex.Pattern.compile("(?s)\\[(?:\\[:\\w+:]|[^]])*+]|\\\\x\\{\\w+}|\\\\.|.");
-    private static final java.util.regex.Pattern QUANTIFIER =
-            java.util.regex.Pattern.compile("(?:([*+?])|\\{(\\d+)(,(\\d*))?})(\\?)?");
     private static final java.util.regex.Pattern CODE = java.util.regex.Pattern.compile("\\\\x\\{(\\w+)}");
-    private static final List<String> ANCHORS = List.of("^", "$", "\\A", "\\z", "\\b", "\\B");
-    private static final int ENDLESS = -1;
     private static final Place NOWHERE = new Place(0, 0);
 
     /**
@@ -39,7 +31,6 @@ final class RegexAutomaton {
      */
     private record Node(@Nullable String atom, Place place, List<Integer> next) {}
 
-    private final String source;
     private final List<Node> nodes = new ArrayList<>(List.of(new Node("", NOWHERE, List.of())));
     private final Map<String, BitSet> samplesByAtom = new HashMap<>();
     private final Runnable onStep;
@@ -47,27 +38,23 @@ final class RegexAutomaton {
     /** If two atoms share any character, they share one of these. */
     private final int[] samples;
 
-    private int at;
     private int depth;
     private Place place = NOWHERE;
     private boolean hasLongChoice;
     private boolean repeatsEmptyGroup;
-    /** Of the part that was read last. */
-    private boolean canBeEmpty;
 
     final int start;
 
     /** @param onStep is run for each unit of work, and may end it by throwing */
     RegexAutomaton(String inRe2, Runnable onStep) {
-        source = inRe2;
         this.onStep = onStep;
-        IntStream named = CODE.matcher(source).results().mapToInt(code -> Integer.parseInt(code.group(1), 16));
-        samples = IntStream.concat(IntStream.rangeClosed(0, 128), IntStream.concat(named, source.codePoints()))
+        IntStream named = CODE.matcher(inRe2).results().mapToInt(code -> Integer.parseInt(code.group(1), 16));
+        samples = IntStream.concat(IntStream.rangeClosed(0, 128), IntStream.concat(named, inRe2.codePoints()))
                 .flatMap(point -> IntStream.of(point - 1, point, point + 1))
                 .filter(Character::isValidCodePoint)
                 .distinct()
                 .toArray();
-        start = add(null, NOWHERE, List.of(readAlternatives().applyAsInt(ACCEPT)));
+        start = add(null, NOWHERE, List.of(read(RegexReader.read(inRe2)).applyAsInt(ACCEPT)));
     }
 
     /** Whether it has a bar, or a quantifier on a group. */
@@ -130,34 +117,31 @@ final class RegexAutomaton {
     }
 
     /** Each part is read as what makes its nodes: it takes the node that follows it, and gives its first. */
-    private IntUnaryOperator readAlternatives() {
-        List<IntUnaryOperator> branches = new ArrayList<>(List.of(readBranch()));
-        while (skip("|")) {
-            hasLongChoice = true;
-            boolean earlierCanBeEmpty = canBeEmpty;
-            branches.add(readBranch());
-            canBeEmpty |= earlierCanBeEmpty;
+    private IntUnaryOperator read(RegexTree tree) {
+        if (tree instanceof RegexTree.Choice choice) {
+            return readAlternatives(choice);
+        } else if (tree instanceof RegexTree.Group group) {
+            return readGroup(group);
+        } else if (tree instanceof RegexTree.Repeat repeat) {
+            hasLongChoice |= repeat.part() instanceof RegexTree.Group;
+            return repeated(read(repeat.part()), repeat);
         }
+        Place own = place;
+        return next -> tree instanceof RegexTree.Atom atom ? add(atom.spelling(), own, List.of(next)) : next;
+    }
+
+    private IntUnaryOperator readAlternatives(RegexTree.Choice choice) {
+        hasLongChoice |= choice.branches().size() > 1;
+        List<IntUnaryOperator> branches =
+                choice.branches().stream().map(this::readBranch).toList();
         return next -> add(
                 null,
                 NOWHERE,
                 branches.stream().map(branch -> branch.applyAsInt(next)).toList());
     }
 
-    private IntUnaryOperator readBranch() {
-        List<IntUnaryOperator> parts = new ArrayList<>();
-        boolean allCanBeEmpty = true;
-        while (at < source.length() && source.charAt(at) != '|' && source.charAt(at) != ')') {
-            boolean isGroup = source.charAt(at) == '(';
-            IntUnaryOperator part = isGroup ? readGroup() : readAtom();
-            Matcher quantifier = QUANTIFIER.matcher(source).region(at, source.length());
-            boolean isQuantified = quantifier.lookingAt();
-            at = isQuantified ? quantifier.end() : at;
-            hasLongChoice |= isGroup && isQuantified;
-            parts.add(isQuantified ? repeated(part, quantifier) : part);
-            allCanBeEmpty &= canBeEmpty;
-        }
-        canBeEmpty = allCanBeEmpty;
+    private IntUnaryOperator readBranch(List<RegexTree> branch) {
+        List<IntUnaryOperator> parts = branch.stream().map(this::read).toList();
         return next -> {
             int first = next;
             for (int part = parts.size() - 1; part >= 0; part--) {
@@ -167,48 +151,30 @@ final class RegexAutomaton {
         };
     }
 
-    private IntUnaryOperator readGroup() {
-        boolean captures = !source.startsWith("(?:", at);
-        int parts = captures && depth == 0 ? 1 : 0;
-        at += captures ? 1 : 3;
+    private IntUnaryOperator readGroup(RegexTree.Group group) {
+        int parts = group.captures() && depth == 0 ? 1 : 0;
         place = new Place(place.zone + 1, place.part + parts);
         depth++;
-        IntUnaryOperator inner = readAlternatives();
+        IntUnaryOperator inner = readAlternatives(group.inside());
         depth--;
-        at++;
         place = new Place(place.zone + 1, place.part + parts);
         return inner;
     }
 
-    private IntUnaryOperator readAtom() {
-        Matcher found = ATOM.matcher(source).region(at, source.length());
-        Invariants.check(found.lookingAt(), "any character is an atom");
-        at = found.end();
-        String atom = found.group();
-        Place own = place;
-        canBeEmpty = ANCHORS.contains(atom);
-        return next -> ANCHORS.contains(atom) ? next : add(atom, own, List.of(next));
-    }
-
-    private IntUnaryOperator repeated(IntUnaryOperator part, Matcher quantifier) {
-        String sign = quantifier.group(1);
-        int least = sign != null ? (sign.equals("+") ? 1 : 0) : Integer.parseInt(quantifier.group(2));
-        String limit =
-                sign != null ? (sign.equals("?") ? "1" : "") : quantifier.group(quantifier.group(3) == null ? 2 : 4);
-        int most = limit.isEmpty() ? ENDLESS : Integer.parseInt(limit);
-        boolean isLazy = quantifier.group(5) != null;
-        repeatsEmptyGroup |= canBeEmpty && most != 1;
-        canBeEmpty |= least == 0;
+    private IntUnaryOperator repeated(IntUnaryOperator part, RegexTree.Repeat repeat) {
+        int least = repeat.least();
+        int most = repeat.most();
+        repeatsEmptyGroup |= RegexTree.shortest(repeat.part()) == 0 && most != 1;
         return next -> {
             int first = next;
-            for (int left = most == ENDLESS ? 1 : most - least; left > 0; left--) {
+            for (int left = most == RegexTree.ENDLESS ? 1 : most - least; left > 0; left--) {
                 List<Integer> ways = new ArrayList<>(List.of(next));
                 int fork = add(null, NOWHERE, ways);
-                int again = part.applyAsInt(most == ENDLESS ? fork : first);
-                ways.add(isLazy ? 1 : 0, again);
-                first = most == ENDLESS && least > 0 ? again : fork;
+                int again = part.applyAsInt(most == RegexTree.ENDLESS ? fork : first);
+                ways.add(repeat.isLazy() ? 1 : 0, again);
+                first = most == RegexTree.ENDLESS && least > 0 ? again : fork;
             }
-            for (int left = most == ENDLESS ? least - 1 : least; left > 0; left--) {
+            for (int left = most == RegexTree.ENDLESS ? least - 1 : least; left > 0; left--) {
                 first = part.applyAsInt(first);
             }
             return first;
@@ -219,11 +185,5 @@ final class RegexAutomaton {
         onStep.run();
         nodes.add(new Node(atom, where, next));
         return nodes.size() - 1;
-    }
-
-    private boolean skip(String text) {
-        boolean found = source.startsWith(text, at);
-        at += found ? text.length() : 0;
-        return found;
     }
 }

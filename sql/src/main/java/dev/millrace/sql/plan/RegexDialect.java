@@ -89,8 +89,8 @@ final class RegexDialect {
     }
 
     private void readOne() {
-        Matcher bound = BOUND.matcher(source).region(at, source.length());
-        if (bound.lookingAt()) {
+        Matcher bound = source.charAt(at) == '{' ? BOUND.matcher(source).region(at, source.length()) : null;
+        if (bound != null && bound.lookingAt()) {
             boolean endless = bound.group(2) == null || bound.group(2).isEmpty();
             size += (lastAtom + 1) * Long.parseLong(bound.group(endless ? 1 : 2));
             at = bound.end();
@@ -135,7 +135,7 @@ final class RegexDialect {
         choices++;
         endsAnchored = false;
         lazyParts += shortest ? 1 : 0;
-        greedyParts += !shortest && !quantifier.matches("\\{\\d+}") ? 1 : 0;
+        greedyParts += !shortest && (quantifier.length() == 1 || quantifier.contains(",")) ? 1 : 0;
         checkLastGroup();
         out.append(quantifier).append(shortest ? "?" : "");
     }
