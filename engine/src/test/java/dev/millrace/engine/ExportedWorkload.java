@@ -25,7 +25,7 @@ import java.util.regex.Pattern;
 
 /** A folder that {@code millrace bench storm --export} wrote, for {@link EngineBenchmark}. */
 final class ExportedWorkload {
-    private static final Pattern MEASURED = Pattern.compile("(HOP|TUMBLE)\\(s, (?!accepted_at)");
+    private static final Pattern MEASURED = Pattern.compile("(HOP|TUMBLE|CUMULATE)\\(s, (?!accepted_at)");
     private static final Pattern TABLE_ROW = Pattern.compile("\\((\\d+), (\\d+)\\)");
 
     private ExportedWorkload() {}

@@ -1,5 +1,6 @@
 package dev.millrace.engine.expression;
 
+import java.util.function.Function;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import dev.millrace.records.ColumnVector;
 import dev.millrace.records.Limits;
@@ -22,12 +23,16 @@ final class Arguments {
     }
 
     private final ColumnVector[] values;
+    private final Object[] made;
+    private final String[] madeOf;
     private int row;
     private long steps;
     private int[] scratch = IntArrays.EMPTY_ARRAY;
 
     Arguments(ColumnVector[] values) {
         this.values = values;
+        made = new Object[values.length];
+        madeOf = new String[values.length];
     }
 
     void moveTo(int newRow) {
@@ -62,6 +67,16 @@ final class Arguments {
     int[] scratch(int length) {
         scratch = IntArrays.grow(scratch, length, 0);
         return scratch;
+    }
+
+    /** What is made of a text argument. That is seldom another than in the row before, so the last is kept. */
+    @SuppressWarnings({"unchecked", "ReferenceEquality"}) // Each argument has one meaning, and an equal text is only made again.
+    <T> T made(int index, Function<String, T> maker) {
+        if (madeOf[index] != text(index)) {
+            made[index] = maker.apply(text(index));
+            madeOf[index] = text(index);
+        }
+        return (T) made[index];
     }
 
     long steps() {

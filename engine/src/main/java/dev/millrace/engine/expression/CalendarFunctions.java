@@ -22,19 +22,19 @@ final class CalendarFunctions {
     private CalendarFunctions() {}
 
     static double part(Arguments arguments) {
-        return TimeField.valueOf(arguments.text(1)).of(first(arguments));
+        return arguments.made(1, TimeField::valueOf).of(first(arguments));
     }
 
     static String format(Arguments arguments) {
         arguments.spend(10L * arguments.text(1).length());
-        return FORMATS.get(arguments.text(1)).format(first(arguments));
+        return arguments.made(1, FORMATS::get).format(first(arguments));
     }
 
     static long time(Scalar function, Arguments arguments) {
         return inCalendar(
                 switch (function) {
                     case DATE_TRUNC ->
-                        millis(TimeField.valueOf(arguments.text(1)).truncate(first(arguments)));
+                        millis(arguments.made(1, TimeField::valueOf).truncate(first(arguments)));
                     case DATE_BIN -> {
                         long time = inCalendar(arguments.integer(0));
                         Arguments.require(arguments.integer(1) > 0);
@@ -45,8 +45,8 @@ final class CalendarFunctions {
                         yield millis(first(arguments).plusMonths(arguments.integer(1)));
                     }
                     case TO_TIMESTAMP -> Math.round(arguments.real(0) * 1000);
-                    case TO_LOCAL -> arguments.integer(0) + offsetMs(ZONES.get(arguments.text(1)), arguments);
-                    case FROM_LOCAL -> fromLocal(first(arguments), ZONES.get(arguments.text(1)));
+                    case TO_LOCAL -> arguments.integer(0) + offsetMs(arguments.made(1, ZONES::get), arguments);
+                    case FROM_LOCAL -> fromLocal(first(arguments), arguments.made(1, ZONES::get));
                     case TRUNC_IN_ZONE -> truncateInZone(arguments);
                     default -> throw new IllegalArgumentException(function + " gives no time");
                 });
@@ -54,8 +54,8 @@ final class CalendarFunctions {
 
     /** A unit under a day keeps the time's own offset, so that the two hours of a repeated one stay apart. */
     private static long truncateInZone(Arguments arguments) {
-        TimeField unit = TimeField.valueOf(arguments.text(1));
-        ZoneRules rules = ZONES.get(arguments.text(2));
+        TimeField unit = arguments.made(1, TimeField::valueOf);
+        ZoneRules rules = arguments.made(2, ZONES::get);
         long offsetMs = offsetMs(rules, arguments);
         LocalDateTime start = unit.truncate(dateOf(arguments.integer(0) + offsetMs));
         return unit.compareTo(TimeField.DAY) < 0 ? millis(start) - offsetMs : fromLocal(start, rules);

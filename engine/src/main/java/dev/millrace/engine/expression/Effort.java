@@ -18,6 +18,7 @@ public final class Effort {
     private static final int POLLS_FOR_A_LOOK = 32;
 
     private static final long WORK_BETWEEN_PAUSES = 1 << 20;
+    private static final long WORK_BETWEEN_ASKS = 1 << 12;
 
     private long work;
     private long chargedWork;
@@ -34,6 +35,7 @@ public final class Effort {
     private int polls;
     private LongConsumer pause = bytes -> {};
     private long pausesAt;
+    private long asksAt;
 
     /** From now on, the action is run about once in a millisecond of work, with the bytes that are held. It may block. */
     public void pauseWith(LongConsumer action) {
@@ -145,6 +147,15 @@ public final class Effort {
         }
         spent = spent || work > mostWork || roomBytes() < 0 || cancelled.getAsBoolean();
         return spent;
+    }
+
+    /** As {@link #isSpent}, for a loop over rows. It asks whether it is cancelled only once in a few microseconds of work. */
+    boolean isSpentOfLate() {
+        if (spent || work > mostWork || roomBytes() < 0 || work >= asksAt) {
+            asksAt = work + WORK_BETWEEN_ASKS;
+            return isSpent();
+        }
+        return false;
     }
 
     /** Whether work must be charged to the folds that cause it. That is too slow to do while all is well. */

@@ -1,5 +1,6 @@
 package dev.millrace.engine.expression;
 
+import dev.millrace.records.ColumnVector;
 import com.fasterxml.jackson.core.io.NumberOutput;
 import dev.millrace.sql.plan.Scalar;
 import java.math.BigDecimal;
@@ -40,18 +41,22 @@ final class NumberFunctions {
         };
     }
 
-    static long bits(Scalar function, Arguments arguments) {
-        long left = arguments.integer(0);
-        long right = arguments.integer(1);
-        return switch (function) {
-            case BIT_AND -> left & right;
-            case BIT_OR -> left | right;
-            case BIT_XOR -> left ^ right;
-            default -> {
-                Arguments.require(right >= 0 && right < Long.SIZE);
-                yield function == Scalar.SHIFT_LEFT ? left << right : left >> right;
+    static void bits(
+            Scalar function, long[] left, long[] right, int[] rows, int count, ColumnVector result, Faults faults) {
+        boolean shifts = function == Scalar.SHIFT_LEFT || function == Scalar.SHIFT_RIGHT;
+        for (int i = 0; i < count; i++) {
+            int row = rows[i];
+            result.longs[row] = switch (function) {
+                case BIT_AND -> left[row] & right[row];
+                case BIT_OR -> left[row] | right[row];
+                case BIT_XOR -> left[row] ^ right[row];
+                case SHIFT_LEFT -> left[row] << right[row];
+                default -> left[row] >> right[row];
+            };
+            if (shifts && (right[row] < 0 || right[row] >= Long.SIZE)) {
+                faults.raise(result, row);
             }
-        };
+        }
     }
 
     /** A whole power gives its exponent exactly, which the quotient may miss by a bit. */

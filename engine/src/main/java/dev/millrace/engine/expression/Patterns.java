@@ -28,7 +28,7 @@ public final class Patterns {
             }
             effort.add(like.searchWork(texts.texts[row]));
             rows[passedCount] = row;
-            passedCount += !effort.isSpent() && like.matches(texts.texts[row]) ? 1 : 0;
+            passedCount += !effort.isSpentOfLate() && like.matches(texts.texts[row]) ? 1 : 0;
         }
         return passedCount;
     }

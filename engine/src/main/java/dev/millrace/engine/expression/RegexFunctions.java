@@ -21,10 +21,8 @@ final class RegexFunctions {
 
     static long count(Scalar function, Arguments arguments) {
         if (function == Scalar.REGEXP_LIKE) {
-            RegexScanner.Answer answer = SCANNERS.get(sourceOf(arguments)).scan(arguments.text(0), arguments);
-            return (answer == RegexScanner.Answer.UNSURE ? matcher(arguments).find() : answer == RegexScanner.Answer.YES)
-                    ? 1
-                    : 0;
+            long found = scanner(arguments).find(arguments.text(0), arguments);
+            return (found == RegexScanner.UNSURE ? matcher(arguments).find() : found != RegexScanner.NOT_FOUND) ? 1 : 0;
         }
         Matcher matcher = matcher(arguments);
         long count = 0;
@@ -36,6 +34,18 @@ final class RegexFunctions {
 
     /** Null where nothing matches, which is no fault. */
     static @Nullable String text(Scalar function, Arguments arguments) {
+        boolean wantsFirst = function == Scalar.REGEXP_SUBSTR
+                && arguments.integer(3) == 1
+                && arguments.integer(4) == 1
+                && arguments.integer(5) >= 0;
+        long span = wantsFirst
+                ? scanner(arguments).locate(arguments.text(0), arguments.integer(5), arguments)
+                : RegexScanner.UNSURE;
+        if (span != RegexScanner.UNSURE) {
+            return span == RegexScanner.NOT_FOUND
+                    ? null
+                    : arguments.text(0).substring(RegexScanner.startOf(span), RegexScanner.endOf(span));
+        }
         Matcher matcher = matcher(arguments);
         if (function == Scalar.REGEXP_REPLACE) {
             return replace(matcher, arguments);
@@ -107,6 +117,10 @@ final class RegexFunctions {
     private static Matcher matcher(Arguments arguments) {
         Regex regex = REGEXES.get(sourceOf(arguments));
         return regex.matcher(new Metered(regex.prepare(arguments.text(0)), regex.size(), arguments));
+    }
+
+    private static RegexScanner scanner(Arguments arguments) {
+        return SCANNERS.get(sourceOf(arguments));
     }
 
     private static Source sourceOf(Arguments arguments) {

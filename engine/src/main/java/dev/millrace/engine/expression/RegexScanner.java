@@ -1,106 +1,170 @@
 package dev.millrace.engine.expression;
 
+import static dev.millrace.engine.expression.RegexPlaces.ANY_SETTING;
+import static dev.millrace.engine.expression.RegexPlaces.SETTINGS;
+
 import dev.millrace.sql.plan.RegexOutline;
 import dev.millrace.sql.plan.RegexTree;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 
 /**
- * Says whether a regular expression matches anywhere in a short ASCII text, ten times sooner than RE2/J, and takes about as long to make
- * as one search by that. It is Glushkov's automaton: a <em>place</em> for each character of the pattern, and an <em>edge</em> to each
- * that may come next. Safe from any thread.
- *
- * <p>Anchors hold or fail by what is around a point in the text, which is one of eight <em>settings</em>. An edge is its place above a
- * bit for each setting in which it may be taken.
+ * Finds a regular expression in a short ASCII text, about ten times sooner than RE2/J. It follows all the {@linkplain RegexPlaces places}
+ * that a match may be at. It knows nothing of which way through a pattern is preferred, and where that matters it leaves the answer to
+ * RE2/J. Safe from any thread.
  */
 final class RegexScanner {
-    enum Answer {
-        NO,
-        YES,
-        /** RE2/J must be asked. */
-        UNSURE
-    }
+    /** These are what it gives in place of a span. */
+    static final long NOT_FOUND = -1;
 
-    private static final int AT_START = 1;
-    private static final int AT_END = 2;
-    private static final int AT_WORD_EDGE = 4;
-    private static final int SETTINGS = 8;
-    private static final int ANY_SETTING = (1 << SETTINGS) - 1;
-    private static final int MOST_EDGES_FOR_A_PLACE = 8;
-    private static final int FREE_EDGES = 256;
-    private static final Compiled<RegexTree.Atom, long[]> CLASSES =
-            new Compiled<>(atom -> Arrays.copyOf(RegexOutline.asciiOf(atom).toLongArray(), 2), bits -> 4);
-    private static final long[] WORD_CHARACTERS = CLASSES.get(new RegexTree.Atom("\\w"));
+    static final long UNSURE = -2;
 
-    /** Place 0 is where a match begins. It takes the characters that any match can begin with, past the text's start. */
+    /** In place of a group, when any match will do. */
+    private static final int ANY_MATCH = -1;
+
+    /** A <em>thread</em> is its place, where its match began, and the span of the group so far. */
+    private static final int THREAD = 4;
+
+    private static final int UNSET = -1;
+
+    /** In place of the start of a span, if two ways have led to different ones. */
+    private static final int DISPUTED = -2;
+
+    private static final long[] WORD_CHARACTERS = RegexPlaces.CLASSES.get(new RegexTree.Atom("\\w"));
+
     private final long[] taken;
-
-    /** For each place: where its edges begin in this array, above the settings in which a match may end there. The edges follow. */
     private final int[] edges;
-
+    private final long[] groups;
+    private final long repeatedGroups;
+    private final int groupCount;
     private final int placeCount;
     private final boolean ignoresCase;
+    private final boolean isLazy;
     private final boolean hasWordEdges;
+    private final boolean hasEnd;
 
     /** RE2/J might spend too many steps on a longer text, which is a fault. */
     private final int longestText;
 
     RegexScanner(RegexOutline outline) {
-        Builder builder = new Builder(MOST_EDGES_FOR_A_PLACE * outline.size() + FREE_EDGES);
-        builder.finish(outline.tree());
-        taken = builder.taken.toLongArray();
-        edges = builder.spareEdges < 0 ? new int[0] : builder.packEdges();
-        placeCount = builder.next.size();
+        RegexPlaces places = new RegexPlaces(outline);
+        taken = places.taken.toLongArray();
+        edges = places.hasGivenUp() ? new int[0] : places.packEdges();
+        groups = places.groupCount == 0 ? new long[0] : places.groups.toLongArray();
+        repeatedGroups = places.repeatedGroups;
+        groupCount = places.groupCount;
+        placeCount = places.groups.size();
         ignoresCase = outline.ignoresCase();
-        hasWordEdges = builder.hasWordEdges;
-        longestText = builder.spareEdges < 0 ? -1 : (int) (2 * Arguments.MOST_STEPS / outline.mostSteps(0, 1)) - 2;
+        isLazy = outline.isLazy();
+        hasWordEdges = places.hasWordEdges;
+        hasEnd = places.hasEnd;
+        longestText = places.hasGivenUp() ? -1 : (int) (2 * Arguments.MOST_STEPS / outline.mostSteps(0, 2)) - 2;
+    }
+
+    static int startOf(long span) {
+        return (int) (span >> Integer.SIZE);
+    }
+
+    static int endOf(long span) {
+        return (int) span;
     }
 
     /** In hundreds of bytes. */
     int weight() {
-        return 3 + (Long.BYTES * taken.length + Integer.BYTES * edges.length) / 100;
+        return 3 + (Long.BYTES * (taken.length + groups.length) + Integer.BYTES * edges.length) / 100;
     }
 
-    /** Charges the arguments for its steps. */
-    Answer scan(String text, Arguments payer) {
-        if (text.length() > longestText || !Texts.isAscii(text)) {
-            return Answer.UNSURE;
+    /** Gives 0 if there is any match. */
+    long find(String text, Arguments payer) {
+        return scan(text, ANY_MATCH, payer);
+    }
+
+    /** Gives the span of a group in the first match, or with 0 that of the match. */
+    long locate(String text, long group, Arguments payer) {
+        if (isLazy || group > groupCount || (group > 0 && (hasWordEdges || (repeatedGroups >>> group & 1) != 0))) {
+            return UNSURE;
         }
-        int[] lists = payer.scratch(3 * placeCount);
+        return scan(text, (int) group, payer);
+    }
+
+    private long scan(String text, int group, Arguments payer) {
+        if (text.length() > longestText || !Texts.isAscii(text)) {
+            return UNSURE;
+        }
+        // For each place: where in the text it was last reached, and by which thread. Then two lists of threads, in order of their starts.
+        int[] lists = payer.scratch((2 + 2 * THREAD) * placeCount);
         Arrays.fill(lists, 0, placeCount, -1);
-        int now = placeCount;
-        int then = 2 * placeCount;
-        int count = 0;
+        int now = 2 * placeCount;
+        int then = now + THREAD * placeCount;
+        int end = now;
+        int start = Integer.MAX_VALUE;
+        int matchEnd = UNSET;
+        long span = NOT_FOUND;
         long steps = 0;
-        boolean found = false;
-        for (int at = 0; at <= text.length() && !found; at++) {
-            at = count == 0 && at > 0 && (edges[0] & ANY_SETTING) == 0 ? nextBeginning(text, at) : at;
+        for (int at = 0; at <= text.length() && (end > now || matchEnd == UNSET); at++) {
+            if (matchEnd == UNSET) {
+                at = end == now && at > 0 && (edges[0] & ANY_SETTING) == 0 ? nextBeginning(text, at) : at;
+                end = put(lists, end, 0, at, UNSET, UNSET);
+            }
             int setting = 1 << settingAt(text, at);
             int next = at < text.length() ? letterAt(text, at) : 0;
-            int thenCount = 0;
-            lists[now + count++] = 0;
-            for (int i = 0; i < count; i++) {
-                int place = lists[now + i];
-                found |= (edges[place] & setting) != 0;
+            int thenEnd = then;
+            for (int thread = now; thread < end && lists[thread + 1] <= start; thread += THREAD) {
+                int place = lists[thread];
+                if ((edges[place] & setting) != 0) {
+                    if (group == ANY_MATCH) {
+                        payer.count(steps);
+                        return 0;
+                    }
+                    long own = group == 0 ? spanOf(lists[thread + 1], at) : spanOf(lists[thread + 2], lists[thread + 3]);
+                    span = own < 0 || (matchEnd == at && own != span) ? UNSURE : own;
+                    start = lists[thread + 1];
+                    matchEnd = at;
+                }
                 for (int edge = edges[place] >>> SETTINGS; edge < edges[place + 1] >>> SETTINGS; edge++) {
                     int target = edges[edge] >>> SETTINGS;
-                    // The first part of the lists has where each place was last reached.
-                    if ((edges[edge] & setting) != 0 && takes(taken, target, next) && lists[target] != at) {
-                        lists[target] = at;
-                        lists[then + thenCount++] = target;
+                    if ((edges[edge] & setting) != 0 && takes(taken, target, next)) {
+                        thenEnd = follow(lists, thread, target, at, group, thenEnd);
                     }
-                    steps++;
+                    steps += 2;
                 }
             }
-            count = thenCount;
-            then = now;
-            now = 3 * placeCount - now;
+            end = thenEnd;
+            int swapped = now;
+            now = then;
+            then = swapped;
         }
-        payer.count(2 * steps);
-        return found ? Answer.YES : Answer.NO;
+        payer.count(steps);
+        // RE2/J finds groups in a second search, of a text that it has cut short.
+        return group > 0 && hasEnd && matchEnd != UNSET && matchEnd < text.length() ? UNSURE : span;
+    }
+
+    /** Takes a thread to a place by the character at a position. Returns where the list of such threads ends then. */
+    private int follow(int[] lists, int thread, int place, int at, int group, int end) {
+        boolean isInGroup = group > 0 && (groups[place] >>> group & 1) != 0;
+        int from = isInGroup && lists[thread + 2] == UNSET ? at : lists[thread + 2];
+        int to = isInGroup ? at + 1 : lists[thread + 3];
+        if (lists[place] != at) {
+            lists[place] = at;
+            lists[placeCount + place] = end;
+            return put(lists, end, place, lists[thread + 1], from, to);
+        }
+        int rival = lists[placeCount + place];
+        if (lists[rival + 1] == lists[thread + 1] && (lists[rival + 2] != from || lists[rival + 3] != to)) {
+            lists[rival + 2] = DISPUTED;
+        }
+        return end;
+    }
+
+    private static int put(int[] lists, int at, int place, int start, int from, int to) {
+        lists[at] = place;
+        lists[at + 1] = start;
+        lists[at + 2] = from;
+        lists[at + 3] = to;
+        return at + THREAD;
+    }
+
+    private static long spanOf(int start, int end) {
+        return (long) start << Integer.SIZE | Integer.toUnsignedLong(end);
     }
 
     private int nextBeginning(String text, int from) {
@@ -117,9 +181,9 @@ final class RegexScanner {
     }
 
     private int settingAt(String text, int at) {
-        return (at == 0 ? AT_START : 0)
-                | (at == text.length() ? AT_END : 0)
-                | (hasWordEdges && isInWord(text, at - 1) != isInWord(text, at) ? AT_WORD_EDGE : 0);
+        return (at == 0 ? RegexPlaces.AT_START : 0)
+                | (at == text.length() ? RegexPlaces.AT_END : 0)
+                | (hasWordEdges && isInWord(text, at - 1) != isInWord(text, at) ? RegexPlaces.AT_WORD_EDGE : 0);
     }
 
     private static boolean isInWord(String text, int at) {
@@ -128,143 +192,5 @@ final class RegexScanner {
 
     private static boolean takes(long[] classes, int place, int character) {
         return (classes[2 * place + (character >> 6)] >>> character & 1) != 0;
-    }
-
-    private static int settingsWith(int feature, boolean wanted) {
-        int settings = 0;
-        for (int setting = 0; setting < SETTINGS; setting++) {
-            settings |= ((setting & feature) != 0) == wanted ? 1 << setting : 0;
-        }
-        return settings;
-    }
-
-    /**
-     * Of a part of the pattern: the edges into it, the places at which it may be left, written as edges, and the settings in which it
-     * matches nothing at all.
-     */
-    private record Piece(IntArrayList first, IntArrayList last, int empty) {
-        Piece(int empty) {
-            this(new IntArrayList(), new IntArrayList(), empty);
-        }
-    }
-
-    private static final class Builder {
-        final LongArrayList taken = LongArrayList.of(0, 0);
-        final List<IntArrayList> next = new ArrayList<>(List.of(new IntArrayList()));
-        final IntArrayList endings = IntArrayList.of(0);
-        boolean hasWordEdges;
-
-        /** Below zero, it has given up. */
-        int spareEdges;
-
-        Builder(int mostEdges) {
-            spareEdges = mostEdges;
-        }
-
-        void finish(RegexTree tree) {
-            Piece whole = then(new Piece(new IntArrayList(), IntArrayList.of(ANY_SETTING), 0), pieceOf(tree));
-            whole.last.forEach((int end) -> endings.elements()[end >>> SETTINGS] |= end & ANY_SETTING);
-            next.get(0).forEach((int edge) -> {
-                for (int half = 0; half < 2 && (edge & settingsWith(AT_START, false)) != 0; half++) {
-                    taken.elements()[half] |= taken.getLong(2 * (edge >>> SETTINGS) + half);
-                }
-            });
-        }
-
-        int[] packEdges() {
-            IntArrayList packed = new IntArrayList(new int[next.size() + 1]);
-            for (int place = 0; place < next.size(); place++) {
-                packed.set(place, packed.size() << SETTINGS | endings.getInt(place));
-                packed.addAll(next.get(place));
-            }
-            packed.set(next.size(), packed.size() << SETTINGS);
-            return packed.toIntArray();
-        }
-
-        private Piece pieceOf(RegexTree tree) {
-            if (tree instanceof RegexTree.Atom atom) {
-                return place(atom);
-            } else if (tree instanceof RegexTree.Anchor anchor) {
-                hasWordEdges |= anchor == RegexTree.Anchor.WORD_EDGE || anchor == RegexTree.Anchor.NO_WORD_EDGE;
-                return new Piece(
-                        switch (anchor) {
-                            case START -> settingsWith(AT_START, true);
-                            case END -> settingsWith(AT_END, true);
-                            case WORD_EDGE -> settingsWith(AT_WORD_EDGE, true);
-                            case NO_WORD_EDGE -> settingsWith(AT_WORD_EDGE, false);
-                        });
-            } else if (tree instanceof RegexTree.Repeat repeat) {
-                return repeated(repeat);
-            }
-            return anyOf(tree instanceof RegexTree.Group group ? group.inside() : (RegexTree.Choice) tree);
-        }
-
-        private Piece place(RegexTree.Atom atom) {
-            long[] bits = new long[2];
-            int point = atom.point();
-            if (point == RegexTree.Atom.MANY) {
-                bits = CLASSES.get(atom);
-            } else if (point < RegexOutline.ASCII) {
-                bits[point >> 6] = 1L << point;
-            }
-            int edge = next.size() << SETTINGS | ANY_SETTING;
-            taken.addElements(taken.size(), bits);
-            next.add(new IntArrayList(1));
-            endings.add(0);
-            return new Piece(IntArrayList.of(edge), IntArrayList.of(edge), 0);
-        }
-
-        private Piece anyOf(RegexTree.Choice choice) {
-            Piece any = new Piece(0);
-            for (List<RegexTree> branch : choice.branches()) {
-                Piece row = new Piece(ANY_SETTING);
-                for (RegexTree part : branch) {
-                    row = then(row, pieceOf(part));
-                }
-                any.first.addAll(row.first);
-                any.last.addAll(row.last);
-                any = new Piece(any.first, any.last, any.empty | row.empty);
-            }
-            return any;
-        }
-
-        /** From the last round backwards, so that one which may be left out leads only to the next. */
-        private Piece repeated(RegexTree.Repeat repeat) {
-            boolean isEndless = repeat.most() == RegexTree.ENDLESS;
-            int rounds = isEndless ? Math.max(1, repeat.least()) : repeat.most();
-            Piece rest = new Piece(ANY_SETTING);
-            for (int round = rounds; round > 0 && spareEdges >= 0; round--) {
-                Piece own = pieceOf(repeat.part());
-                if (isEndless && round == rounds) {
-                    connect(own.last, own.first);
-                }
-                rest = then(own, rest);
-                rest = round > repeat.least() ? new Piece(rest.first, rest.last, ANY_SETTING) : rest;
-            }
-            return rest;
-        }
-
-        /** It uses both pieces up. */
-        private Piece then(Piece before, Piece after) {
-            connect(before.last, after.first);
-            addWithin(before.empty, after.first, before.first);
-            addWithin(after.empty, before.last, after.last);
-            return new Piece(before.first, after.last, before.empty & after.empty);
-        }
-
-        private void connect(IntArrayList from, IntArrayList to) {
-            spareEdges = (int) Math.max(-1, spareEdges - (long) from.size() * to.size());
-            for (int i = 0; i < from.size() && spareEdges >= 0; i++) {
-                addWithin(from.getInt(i) & ANY_SETTING, to, next.get(from.getInt(i) >>> SETTINGS));
-            }
-        }
-
-        private static void addWithin(int settings, IntArrayList edges, IntArrayList into) {
-            for (int i = 0; settings != 0 && i < edges.size(); i++) {
-                if ((edges.getInt(i) & settings) != 0) {
-                    into.add(edges.getInt(i) & (~ANY_SETTING | settings));
-                }
-            }
-        }
     }
 }

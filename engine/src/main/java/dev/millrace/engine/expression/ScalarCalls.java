@@ -7,6 +7,7 @@ import dev.millrace.sql.plan.Scalar;
 /** Applies a {@link Scalar} function to each selected row, and counts what that costs. */
 final class ScalarCalls {
     private static final int STEPS_PER_CALL = 20;
+    private static final int STEPS_FOR_BITS = 2;
 
     private final Faults faults;
     private final Effort effort;
@@ -18,10 +19,15 @@ final class ScalarCalls {
 
     /** No argument is NULL in these rows. */
     void apply(Scalar function, ColumnVector[] values, int[] rows, int count, ColumnVector result) {
+        if (function.family == Scalar.Family.NUMBER && result.type == ColumnType.BIGINT) {
+            effort.add((long) STEPS_FOR_BITS * count);
+            NumberFunctions.bits(function, values[0].longs, values[1].longs, rows, count, result, faults);
+            return;
+        }
         Arguments arguments = new Arguments(values);
         for (int i = 0; i < count; i++) {
             int row = rows[i];
-            if (effort.isSpent()) {
+            if (effort.isSpentOfLate()) {
                 result.setNull(row);
                 continue;
             }
@@ -80,7 +86,6 @@ final class ScalarCalls {
             result.longs[row] = switch (function.family) {
                 case REGEX -> RegexFunctions.count(function, arguments);
                 case CALENDAR -> CalendarFunctions.time(function, arguments);
-                case NUMBER -> NumberFunctions.bits(function, arguments);
                 default -> TextFunctions.integer(function, arguments);
             };
         }

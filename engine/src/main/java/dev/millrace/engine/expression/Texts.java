@@ -40,7 +40,7 @@ final class Texts {
         for (int i = 0; i < count; i++) {
             String text = source.texts[rows[i]];
             effort.makeText(text.length());
-            if (effort.isSpent()) {
+            if (effort.isSpentOfLate()) {
                 result.setNull(rows[i]);
             } else if (isAscii(text)) {
                 boolean lower = nest.operator() == Operator.LOWER;
@@ -63,7 +63,7 @@ final class Texts {
         for (int i = 0; i < count; i++) {
             int row = rows[i];
             effort.makeText(suffixes.texts[row].length());
-            if (effort.isSpent()) {
+            if (effort.isSpentOfLate()) {
                 result.setNull(row);
             } else if (built[row].length() + suffixes.texts[row].length() > Limits.CONCATENATED_CHARS) {
                 faults.raise(result, row);

@@ -127,7 +127,8 @@ final class BlockKeys {
         int[] lists = parts[dimension];
         lists = lists != null ? lists : beginParts(dimensions.get(dimension));
         if (lists[row] == UNKNOWN) {
-            lists[row] = partsOf(dimensions.get(dimension), row);
+            newRows[0] = row;
+            findParts(dimensions.get(dimension), 1, lists);
         }
         return lists[row];
     }
@@ -135,11 +136,12 @@ final class BlockKeys {
     /** By row, what {@link #parts} gives, for at least these rows. */
     int[] partsOf(int dimension, int[] selected, int selectedCount) {
         int[] lists = parts[dimension] != null ? parts[dimension] : beginParts(dimensions.get(dimension));
+        int newCount = 0;
         for (int i = 0; i < selectedCount; i++) {
-            if (lists[selected[i]] == UNKNOWN) {
-                lists[selected[i]] = partsOf(dimensions.get(dimension), selected[i]);
-            }
+            newRows[newCount] = selected[i];
+            newCount += lists[selected[i]] == UNKNOWN ? 1 : 0;
         }
+        findParts(dimensions.get(dimension), newCount, lists);
         dimensions.get(dimension).memo.warmLists(lists, selected, selectedCount);
         return lists;
     }
@@ -304,11 +306,8 @@ final class BlockKeys {
     }
 
     private void convert(Dimension dimension, ColumnVector values, long[] into) {
-        if (dimension.source.kind() == Dimension.Kind.LENGTH) {
-            long most = dimension.source.mostLength();
-            for (int i = 0; i < count; i++) {
-                into[rows[i]] = !values.isNull(rows[i]) && values.texts[rows[i]].length() > most ? Keys.FAULTS : 0;
-            }
+        if (dimension.source.kind() == Dimension.Kind.FENCE) {
+            fence(values, dimension.source.end(0), dimension.source.end(1), into);
         } else if (values.type == ColumnType.DOUBLE) {
             OrderedLongs.of(values, rows, count, into);
         } else if (values.type != ColumnType.VARCHAR) {
@@ -324,6 +323,18 @@ final class BlockKeys {
                     into[rows[i]] = TextWords.of(values.texts[rows[i]], dimension.source.offset());
                 }
             }
+        }
+    }
+
+    private void fence(ColumnVector values, long first, long last, long[] into) {
+        for (int i = 0; i < count; i++) {
+            int row = rows[i];
+            long measure = values.isNull(row)
+                    ? first
+                    : values.type == ColumnType.VARCHAR
+                            ? values.texts[row].length()
+                            : values.type == ColumnType.DOUBLE ? OrderedLongs.of(values.doubles[row]) : values.longs[row];
+            into[row] = measure < first || measure > last ? Keys.FAULTS : 0;
         }
     }
 
@@ -354,31 +365,39 @@ final class BlockKeys {
         return lists;
     }
 
-    private int partsOf(Dimension dimension, int row) {
-        if (dimension.uses == 0) {
-            return TextMemo.NULL_TEXT;
+    /** For so many of the {@link #newRows}. */
+    private void findParts(Dimension dimension, int newCount, int[] lists) {
+        rows = newRows;
+        count = newCount;
+        if (dimension.uses == 0 || count == 0) {
+            Arrays.stream(rows, 0, count).forEach(row -> lists[row] = TextMemo.NULL_TEXT);
+            return;
         }
         long[] tags = tagsOf(dimension);
-        long tag = tags.length == 0 ? TextPool.NO_TAG : tags[row];
-        if (dimension.memo.has(tag)) {
-            return (int) dimension.memo.keyOf(tag);
-        }
-        newRows[0] = row;
-        rows = newRows;
-        count = 1;
         ColumnVector values = evaluate(dimension);
-        int list =
-                values.isNull(row) ? TextMemo.NULL_TEXT : dimension.memo.parts().size();
-        if (list != TextMemo.NULL_TEXT
-                && dimension.memo.hasListThatHolds(tag, values.texts[row], dimension.source.kind())) {
-            list = (int) dimension.memo.keyOf(tag);
-        } else if (list != TextMemo.NULL_TEXT) {
-            dimension.texts().listParts(values.texts[row], evaluator.effort, dimension.memo.parts());
+        for (int i = 0; i < count; i++) {
+            int row = rows[i];
+            lists[row] = values.isNull(row)
+                    ? TextMemo.NULL_TEXT
+                    : listOf(dimension, values.texts[row], tags.length == 0 ? TextPool.NO_TAG : tags[row]);
         }
         evaluator.release();
         charge(dimension);
+    }
+
+    private int listOf(Dimension dimension, String text, long tag) {
+        TextMemo memo = dimension.memo;
+        if (memo.has(tag)) {
+            return (int) memo.keyOf(tag);
+        }
+        int list = memo.parts().size();
+        if (memo.hasListThatHolds(tag, text, dimension.source.kind())) {
+            list = (int) memo.keyOf(tag);
+        } else {
+            dimension.texts().listParts(text, evaluator.effort, memo.parts());
+        }
         if (tag != TextPool.NO_TAG && !evaluator.effort.isSpent()) {
-            dimension.memo.put(tag, list, evaluator.memos);
+            memo.put(tag, list, evaluator.memos);
         }
         return list;
     }
@@ -393,7 +412,7 @@ final class BlockKeys {
     private ColumnVector evaluate(Dimension dimension) {
         faults.clear();
         evaluator.effort.takeUncharged();
-        ColumnVector values = evaluator.evaluate(dimension.source.computed(), batch, rows, count, faultListener);
+        ColumnVector values = evaluator.evaluateDistinct(dimension.source.computed(), batch, rows, count, faultListener);
         charge(dimension);
         return values;
     }

@@ -1,6 +1,5 @@
 package dev.millrace.engine.match;
 
-import dev.millrace.sql.plan.Expr;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
@@ -16,9 +15,7 @@ final class Demand {
     private static final int MOST_EXPRESSIONS = 2048;
     private static final int MOST_WAITING = 32;
 
-    record Waiter(Term term, Expr filter, PredicateIndex.Shortcut allowed) {}
-
-    private final Int2ObjectOpenHashMap<List<Waiter>> waiting = new Int2ObjectOpenHashMap<>(0);
+    private final Int2ObjectOpenHashMap<List<Written>> waiting = new Int2ObjectOpenHashMap<>(0);
 
     // Of the filter in hand.
     private final IntSet refused = new IntLinkedOpenHashSet(0);
@@ -26,7 +23,7 @@ final class Demand {
 
     /** Returns whether so many filters have asked, with the one in hand. */
     boolean ask(int expression, int enough) {
-        List<Waiter> earlier = waiting.get(expression);
+        List<Written> earlier = waiting.get(expression);
         boolean isGranted = 1 + (earlier == null ? 0 : earlier.size()) >= enough;
         if (isGranted) {
             granted.add(expression);
@@ -37,7 +34,7 @@ final class Demand {
     }
 
     /** Ends the asks of the filter in hand, and gives those that waited for what it was granted. */
-    List<Waiter> finish(Term term, Expr filter, PredicateIndex.Shortcut allowed) {
+    List<Written> finish(Written filter) {
         if (waiting.size() > MOST_EXPRESSIONS) {
             // Most have a literal of one query's own.
             waiting.values().removeIf(filters -> filters.size() == 1);
@@ -46,23 +43,19 @@ final class Demand {
             }
         }
         refused.forEach((int expression) -> {
-            List<Waiter> filters = waiting.computeIfAbsent(expression, absent -> new ArrayList<>(1));
-            if (filters.size() < MOST_WAITING) {
-                filters.add(new Waiter(term, filter, allowed));
+            List<Written> filters = waiting.computeIfAbsent(expression, absent -> new ArrayList<>(1));
+            if (filters.size() < MOST_WAITING && filters.stream().noneMatch(earlier -> earlier.term().equals(filter.term()))) {
+                filters.add(filter);
             }
         });
-        List<Waiter> served = new ArrayList<>(0);
+        List<Written> served = new ArrayList<>(0);
         granted.forEach((int expression) -> {
             served.addAll(waiting.getOrDefault(expression, List.of()));
             waiting.remove(expression);
         });
-        forgetAsks();
-        return served.stream().distinct().toList();
-    }
-
-    /** Those of a filter that is planned again count for nothing. */
-    void forgetAsks() {
         refused.clear();
         granted.clear();
+        return served;
     }
+
 }

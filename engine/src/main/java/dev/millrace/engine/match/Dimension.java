@@ -18,8 +18,8 @@ final class Dimension {
         VALUE,
         /** A {@link TextWords word} of a text. */
         WORD,
-        /** 0, or a fault if a text is too long. Its value compares the text with the most that it may have. */
-        LENGTH,
+        /** 0, or a fault if a number's key or a text's length is out of a range. Its value lists that expression and the range's ends. */
+        FENCE,
         /** 1 if any of some other dimensions makes the row {@linkplain Hulls wild}, else 0. */
         WILDNESS,
         /** These three give a row no key, but the ids of all the <em>parts</em> that its text has in that place. */
@@ -36,11 +36,12 @@ final class Dimension {
     record Source(Expr value, Kind kind, int offset) {
         /** What is evaluated for each row. */
         Expr computed() {
-            return kind == Kind.LENGTH ? ((Expr.Call) value).operands().get(0) : value;
+            return kind == Kind.FENCE ? ((Expr.Call) value).operands().get(0) : value;
         }
 
-        long mostLength() {
-            return ((Expr.LongLiteral) ((Expr.Call) value).operands().get(1)).value();
+        /** The first or the last that a fence lets pass. */
+        long end(int which) {
+            return ((Expr.LongLiteral) ((Expr.Call) value).operands().get(1 + which)).value();
         }
 
         /** The same in every run, so that a seed replays. */
@@ -84,14 +85,14 @@ final class Dimension {
         this.source = source;
         type = source.value.type();
         holdsDoubles = type == ColumnType.DOUBLE;
-        mayFault = source.kind == Kind.LENGTH || (source.kind != Kind.WILDNESS && Filters.mayFault(source.value));
+        mayFault = source.kind == Kind.FENCE || (source.kind != Kind.WILDNESS && Filters.mayFault(source.value));
         hasParts = source.kind == Kind.PREFIX || source.kind == Kind.SUFFIX || source.kind == Kind.INSIDE;
         texts = type == ColumnType.VARCHAR && source.kind != Kind.WORD ? new TextIds(source.kind) : null;
         IntSet read = new IntOpenHashSet(2);
         Exprs.forEachInput(source.value, read::add);
         boolean readsText =
                 Exprs.hasLeaf(source.value, leaf -> leaf instanceof Expr.Input && leaf.type() == ColumnType.VARCHAR);
-        boolean isWorthRemembering = source.kind != Kind.LENGTH || source.computed() instanceof Expr.Call;
+        boolean isWorthRemembering = source.kind != Kind.FENCE || source.computed() instanceof Expr.Call;
         textColumn = readsText && read.size() == 1 && isWorthRemembering ? read.iterator().nextInt() : NO_COLUMN;
         boolean narrow = type == ColumnType.INT && source.value instanceof Expr.Input;
         lowest = type == ColumnType.BOOLEAN ? 0 : narrow ? Integer.MIN_VALUE : Keys.LOWEST;

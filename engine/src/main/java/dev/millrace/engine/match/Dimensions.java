@@ -95,13 +95,15 @@ final class Dimensions {
         return dimension;
     }
 
-    /** One whose key is a fault where a text has over so many characters, or meets a fault itself. */
+    /** One whose key is a fault where a value meets one, or where its key or its length is out of a closed range. */
     @Nullable
-    Dimension acquireLength(Expr text, int most, Use use) {
+    Dimension acquireFence(Expr value, long first, long last) {
         // The call is only a name, and is never evaluated.
-        Expr name = new Expr.Call(
-                Operator.LESS_OR_EQUAL, List.of(text, new Expr.LongLiteral(most, ColumnType.BIGINT)), ColumnType.BOOLEAN);
-        return acquire(new Dimension.Source(name, Dimension.Kind.LENGTH, 0), use);
+        List<Expr> parts = List.of(
+                value, new Expr.LongLiteral(first, ColumnType.BIGINT), new Expr.LongLiteral(last, ColumnType.BIGINT));
+        return acquire(
+                new Dimension.Source(new Expr.Call(Operator.AND, parts, ColumnType.BOOLEAN), Dimension.Kind.FENCE, 0),
+                Use.KEY);
     }
 
     /** The caller holds those that it follows from. Null if there are too many dimensions. */
@@ -193,7 +195,7 @@ final class Dimensions {
         }
         int variants = variantsByFamily.get(familyOf(source));
         boolean isBounded = Exprs.firstCall(source.computed(), call -> !Formulas.isSmooth(call)) == null;
-        if (use == Use.OPERAND && Formulas.seesInto(source.computed())) {
+        if ((use == Use.OPERAND && Formulas.seesInto(value)) || (use == Use.SPARE && value.type() == ColumnType.BOOLEAN)) {
             return false;
         } else if (use == Use.SPARE || (isBounded && (use != Use.KEY || variants > 0))) {
             // Interval arithmetic finds the bounds that its columns must have.
@@ -222,7 +224,7 @@ final class Dimensions {
     }
 
     /** The name of a function is none. */
-    private static boolean hasLiterals(Expr value) {
+    static boolean hasLiterals(Expr value) {
         return Exprs.firstCall(value, call -> call.operands().stream()
                         .skip(call.operator() == Operator.FUNCTION ? 1 : 0)
                         .anyMatch(Literals::isLiteral))

@@ -199,10 +199,14 @@ final class Dispatcher {
 
     private void testResiduals() {
         Runs runs = work.runs;
-        int runCount = runs.gather(work.doubts, residuals.limit());
-        for (int run = 0; run < runCount; run++) {
-            for (int from = runs.start(run); from < runs.end(run); from += Pairs.CAPACITY) {
-                test(residuals.get(runs.key(run)), runs.words, from, Math.min(Pairs.CAPACITY, runs.end(run) - from));
+        // A row that passes may go on to the next residual of its chain.
+        while (work.doubts.count > 0) {
+            int runCount = runs.gather(work.doubts, residuals.limit());
+            for (int run = 0; run < runCount; run++) {
+                Residual residual = residuals.get(runs.key(run));
+                for (int from = runs.start(run); from < runs.end(run); from += Pairs.CAPACITY) {
+                    test(residual, runs.words, from, Math.min(Pairs.CAPACITY, runs.end(run) - from));
+                }
             }
         }
     }
@@ -213,7 +217,9 @@ final class Dispatcher {
         for (int i = 0; i < count; i++) {
             rows[i] = WordList.row(doubts[from + i]);
             uses[i] = WordList.detail(doubts[from + i]);
+            residual.setNote(uses[i], Residuals.COUNT, residual.noteOf(uses[i], Residuals.COUNT) + 1);
         }
+        residual.testCount += count;
         int[] passed = work.positions;
         effort.takeUncharged();
         int passedCount = work.evaluator.filter(
@@ -222,18 +228,24 @@ final class Dispatcher {
                 work.everyRow,
                 count,
                 passed,
-                (at, faults) -> faulted(residual.ownerOf(uses[at]), faults));
+                (at, faults) -> faulted(residual.noteOf(uses[at], Residuals.OWNER), faults));
         effort.add((long) count * residual.shape.types().size() * TEST_WORK);
         long workForEach = effort.isTraced() ? effort.takeUncharged() / count : 0;
         for (int i = 0; workForEach > 0 && i < count; i++) {
-            long target = residual.ownerOf(uses[i]);
+            long target = residual.noteOf(uses[i], Residuals.OWNER);
             sink.charge(WordList.key(target), WordList.detail(target), workForEach);
         }
-        long[] into = work.matches.makeRoom(passedCount);
-        for (int i = 0, at = work.matches.count; i < passedCount; i++) {
-            into[at + i] = residual.ownerOf(uses[passed[i]]) | rows[passed[i]];
+        long[] matched = work.matches.makeRoom(passedCount);
+        long[] doubted = work.doubts.makeRoom(passedCount);
+        int doubtCount = 0;
+        for (int i = 0; i < passedCount; i++) {
+            long outcome = residual.noteOf(uses[passed[i]], Residuals.OUTCOME) | rows[passed[i]];
+            matched[work.matches.count + i - doubtCount] = outcome;
+            doubted[work.doubts.count + doubtCount] = outcome & ~Pages.DOUBT;
+            doubtCount += (int) (outcome << 1 >>> 63);
         }
-        work.matches.count += passedCount;
+        work.matches.count += passedCount - doubtCount;
+        work.doubts.count += doubtCount;
     }
 
     private void deliver() {

@@ -26,6 +26,10 @@ final class Draft {
     boolean overlaps;
 
     boolean sharesFaults;
+
+    /** The conditions of its formula that {@link Hulls} has found to hold throughout its box. */
+    List<Expr> settled = List.of();
+
     private int setWords;
 
     void require(int dimension, long[] keys) {

@@ -1,7 +1,5 @@
 package dev.millrace.engine.match;
 
-import dev.millrace.engine.expression.SafeLengths;
-import java.util.LinkedHashSet;
 import java.util.Set;
 import dev.millrace.sql.plan.Scalar;
 import dev.millrace.records.ColumnType;
@@ -131,6 +129,24 @@ final class Formulas {
         out.set(at, header(out.size() - at, expr.type(), operator, form) | function);
     }
 
+    /**
+     * Writes a condition of whose value nothing need be known.
+     *
+     * @param placesFaults whether it should be known in which rows it may fault
+     */
+    void writeCheck(Expr check, boolean placesFaults, LongArrayList out) {
+        int at = out.size();
+        out.add(0);
+        Form form = !Filters.mayFault(check)
+                ? Form.UNKNOWN
+                : placesFaults ? writeOpaque((Expr.Call) check, out) : Form.FALLIBLE;
+        out.set(at, header(out.size() - at, ColumnType.BOOLEAN, Operator.AND, form));
+        if (form == Form.FALLIBLE && placesFaults) {
+            out.size(at);
+            write(check, false, out);
+        }
+    }
+
     /** Writes a condition of which nothing is known. */
     static void writeUnknown(LongArrayList out) {
         out.add(header(1, ColumnType.BOOLEAN, Operator.OR, Form.UNKNOWN));
@@ -183,8 +199,8 @@ final class Formulas {
     }
 
     private Form writeOpaque(Expr.Call call, LongArrayList out) {
-        Set<Dimension> hazards = new LinkedHashSet<>();
-        if (!addHazardsOf(call, hazards)) {
+        Set<Dimension> hazards = Hazards.of(call, dimensions);
+        if (hazards == null) {
             return Form.FALLIBLE;
         }
         for (Dimension hazard : hazards) {
@@ -192,29 +208,6 @@ final class Formulas {
             out.add(hazard.id);
         }
         return Form.OPAQUE;
-    }
-
-    /** Adds dimensions such that the call cannot fault in a row where none of them does. Returns false if there are none such. */
-    private boolean addHazardsOf(Expr.Call call, Set<Dimension> hazards) {
-        int safeLength = Filters.mayFaultItself(call) ? SafeLengths.of(call) : SafeLengths.ANY;
-        if (safeLength == SafeLengths.NONE) {
-            return false;
-        }
-        for (Expr operand : call.operands()) {
-            Dimension hazard;
-            if (safeLength != SafeLengths.ANY && SafeLengths.mayBeLong(operand)) {
-                hazard = dimensions.acquireLength(operand, safeLength, Dimensions.Use.KEY);
-            } else if (!Filters.mayFault(operand) || addHazardsOf((Expr.Call) operand, hazards)) {
-                continue;
-            } else {
-                hazard = dimensions.acquire(operand, Dimensions.Use.BOUNDED);
-            }
-            if (hazard == null) {
-                return false;
-            }
-            hazards.add(hazard);
-        }
-        return true;
     }
 
     /** Such a condition is not NULL where its dimension is, as a member is taken to be. */

@@ -21,6 +21,11 @@ final class Hulls {
     /** How many keys from a guess the true bound is sought. */
     private static final long[] STEPS = {1, 16, 1L << 24, 1L << 44};
 
+    /** A positive number of any usual size. */
+    private static final double LEAST_POSITIVE = 0x1p-60;
+
+    private static final double MOST_POSITIVE = 0x1p50;
+
     /** One cut at its first key settles it, and the set of all other keys. */
     private static final long[] WILD = {1, Keys.HIGHEST};
 
@@ -61,6 +66,7 @@ final class Hulls {
         long[] formula = term.formula.toLongArray();
         Draft hull = new Draft();
         List<Draft> boxes = List.of(term.withoutFormula());
+        List<Expr> settled = new ArrayList<>();
         boolean overlaps = false;
         IntSortedSet needTaming = new IntAVLTreeSet();
         int[] tamed = null;
@@ -69,15 +75,16 @@ final class Hulls {
             long[] condition = Arrays.copyOfRange(formula, at, Formulas.next(formula, at));
             cell.reset(dimensions.limit());
             boolean mayFault = mayFault(condition, false);
-            if (mayFault && mayFault(condition, true)) {
+            int[] read = Formulas.dimensionsOf(condition);
+            boolean isFenced = mayFault && mayFault(condition, true);
+            if (isFenced && (index + 1 == term.conditions.size() || !fenceOffFaults(condition, read, needTaming))) {
                 break;
             }
-            int[] read = Formulas.dimensionsOf(condition);
-            Ratio ratio = Ratio.of(condition, dimensions);
+            Ratio ratio = isFenced ? null : Ratio.of(condition, dimensions);
             for (int i = 0; (mayFault || ratio != null) && i < read.length; i++) {
                 needTaming.add(read[i]);
             }
-            Outcome outcome = ratio == null ? bound(condition, read, hull) : Outcome.ROUGH;
+            Outcome outcome = isFenced ? Outcome.NOTHING : ratio == null ? bound(condition, read, hull) : Outcome.ROUGH;
             if (ratio != null) {
                 needTaming.add(ratio.quotient().id);
                 hull.require(ratio.quotient().id, ratio.keys());
@@ -93,6 +100,8 @@ final class Hulls {
                 Formulas.writeSureWithin(ratio.quotient(), ratio.sureKeys(), hull.formula);
             } else if (outcome != Outcome.EXACT) {
                 hull.formula.addElements(hull.formula.size(), condition);
+            } else {
+                settled.add(term.conditions.get(index));
             }
         }
         hull.formula.addElements(hull.formula.size(), formula, at, formula.length - at);
@@ -100,6 +109,7 @@ final class Hulls {
             return List.of(term);
         }
         for (Draft box : boxes) {
+            box.settled = settled;
             box.overlaps = overlaps;
             box.sharesFaults = overlaps && at < formula.length;
         }
@@ -123,6 +133,31 @@ final class Hulls {
         }
         boxes.forEach(box -> box.and(hull));
         return terms;
+    }
+
+    /**
+     * Logarithms, roots and quotients are safe where their operands are positive. If one dimension's being so is enough here, the rows
+     * where it is not are made wild, for the sake of the conditions that follow.
+     */
+    private boolean fenceOffFaults(long[] condition, int[] read, IntSortedSet needTaming) {
+        for (int id : read) {
+            Dimension dimension = dimensions.get(id);
+            long least = Keys.near(LEAST_POSITIVE, dimension.holdsDoubles);
+            long most = Keys.near(MOST_POSITIVE, dimension.holdsDoubles);
+            if (!dimension.holdsNumbers()) {
+                continue;
+            }
+            int mark = cell.mark();
+            cell.narrow(id, least, most);
+            boolean isSafe = !mayFault(condition, true);
+            cell.undoTo(mark);
+            Dimension fence = isSafe ? dimensions.acquireFence(dimension.source.value(), least, most) : null;
+            if (fence != null) {
+                needTaming.add(fence.id);
+                return true;
+            }
+        }
+        return false;
     }
 
     /** What it assumes holds until the next call. */

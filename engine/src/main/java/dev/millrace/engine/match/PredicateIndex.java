@@ -1,5 +1,12 @@
 package dev.millrace.engine.match;
 
+import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.Arrays;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import dev.millrace.records.ColumnBatch;
 import dev.millrace.sql.plan.Expr;
@@ -15,6 +22,9 @@ public final class PredicateIndex {
     /** Each costs a pass over the rows. Further filters go in the tree. */
     private static final int MOST_ROUTES = 24;
 
+    /** A block is cut short for a {@link CheckReview} that is due after fewer rows than this. */
+    private static final int MOST_ROWS_APART = 512;
+
     /** How far a filter may go by a {@link KeyRoute}. */
     public enum Shortcut {
         NONE,
@@ -29,6 +39,7 @@ public final class PredicateIndex {
     private final Map<KeyRoute.Shape, KeyRoute> routes = new LinkedHashMap<>();
     private final Terms terms = new Terms();
     private final Residuals residuals = new Residuals();
+    private final CheckReview review = new CheckReview(planner.leads, residuals);
     private final CellJudge judge = new CellJudge(terms, dimensions);
     final Tree tree = new Tree(terms, dimensions, judge.cell);
     private final Splitter splitter = new Splitter(tree, terms, dimensions, judge);
@@ -38,42 +49,44 @@ public final class PredicateIndex {
     public Term add(Expr filter, int template, int slot, Shortcut allowed) {
         Term added = new Term(all.next(), template, slot);
         all.add(added);
-        enter(added, filters.withTextsMade(filters.normalise(filter)), allowed);
-        for (Demand.Waiter waiter : dimensions.demand.finish(added, filter, allowed)) {
-            // One on a route is as cheap as can be, and the sink may know it as a rung.
-            if (waiter.term().equals(all.find(waiter.term().id)) && waiter.term().place == null) {
-                withdraw(waiter.term());
-                enter(waiter.term(), filters.withTextsMade(filters.normalise(waiter.filter())), waiter.allowed());
-                dimensions.demand.forgetAsks();
-            }
-        }
+        planAgain(enter(new Written(added, filters.withTextsMade(filters.normalise(filter)), allowed)));
         return added;
     }
 
-    private void enter(Term added, Expr filter, Shortcut allowed) {
-        int template = added.template;
-        int slot = added.slot;
-        TermPlanner.Plan plan = planner.plan(filter);
-        added.held = dimensions.takeHeld();
-        added.ids = IntArrays.EMPTY_ARRAY;
-        IntArrayList ids = new IntArrayList(plan.terms().size());
-        for (Draft draft : plan.terms()) {
-            long[] box = draft.box();
-            if (box == null) {
-                continue;
+    /** Each may earn a dimension that others have waited for, and those follow. */
+    private void planAgain(List<Written> first) {
+        Set<Term> done = new HashSet<>(0);
+        for (Deque<Written> due = new ArrayDeque<>(first); !due.isEmpty(); ) {
+            Written written = due.pop();
+            Term filter = written.term();
+            // One on a route is as cheap as can be, and the sink may know it as a rung.
+            if (filter.equals(all.find(filter.id)) && filter.place == null && done.add(filter)) {
+                withdraw(filter);
+                due.addAll(enter(written));
             }
-            boolean isWhole = plan.terms().size() == 1 && draft.formula.isEmpty();
-            KeyRoute.Place place = isWhole ? KeyRoute.Place.of(box, dimensions, template, slot) : null;
-            if (place != null && addToRoute(place, allowed)) {
-                added.place = place;
-                return;
-            }
-            ids.add(terms.add(box, draft.formula.toLongArray(), template, slot));
         }
-        if (!ids.isEmpty()) {
-            addToTree(ids, plan);
+    }
+
+    /** Returns the filters that have waited for a dimension which this one has earned. */
+    private List<Written> enter(Written written) {
+        Term filter = written.term();
+        TermPlanner.Plan plan = planner.plan(written.filter());
+        filter.held = dimensions.takeHeld();
+        filter.conditions = plan.choice().hashes();
+        filter.ids = IntArrays.EMPTY_ARRAY;
+        filter.residuals = LongArrays.EMPTY_ARRAY;
+        Draft only = plan.terms().size() == 1 ? plan.terms().get(0) : null;
+        long[] box = only != null && only.formula.isEmpty() ? only.box() : null;
+        KeyRoute.Place place = box == null ? null : KeyRoute.Place.of(box, dimensions, filter.template, filter.slot);
+        if (place != null && addToRoute(place, written.allowed())) {
+            filter.place = place;
+        } else {
+            addToTree(filter, plan);
         }
-        added.ids = ids.toIntArray();
+        if (!plan.choice().checks().isEmpty()) {
+            review.add(written, plan.choice().checks(), plan.choice().lead());
+        }
+        return dimensions.demand.finish(written);
     }
 
     public void remove(Term filter) {
@@ -86,15 +99,13 @@ public final class PredicateIndex {
         if (place != null && !Objects.requireNonNull(routes.get(place.shape())).remove(place)) {
             routes.remove(place.shape());
         }
-        long residual = Terms.NONE;
         for (int id : filter.ids) {
-            residual = Math.max(residual, terms.residuals[id]);
             terms.remove(id);
             tree.booklets().strike(id);
         }
-        if (residual != Terms.NONE) {
-            residuals.release(residual);
-        }
+        Arrays.stream(filter.residuals).forEach(residuals::release);
+        review.remove(filter);
+        planner.leads.release(filter.conditions);
         dimensions.release(filter.held);
         if (terms.deadCount() > terms.liveCount() / 4 + 16 || dimensions.isMostlyUnused()) {
             tree.sweep();
@@ -106,6 +117,19 @@ public final class PredicateIndex {
 
     /** Tells the sink of every fold that each of these rising rows passes, once. */
     public void match(ColumnBatch batch, int[] rows, int count, MatchWorkspace work, MatchSink sink) {
+        int[] left = rows;
+        int leftCount = count;
+        while (leftCount > 0) {
+            int taken = review.rowsLeft() < MOST_ROWS_APART ? Math.min(leftCount, review.rowsLeft()) : leftCount;
+            matchTogether(batch, left, taken, work, sink);
+            planAgain(review.onRows(taken));
+            left = taken < leftCount ? Arrays.copyOfRange(left, taken, leftCount) : left;
+            leftCount -= taken;
+        }
+        routes.values().forEach(route -> route.tellOfLadders(sink));
+    }
+
+    private void matchTogether(ColumnBatch batch, int[] rows, int count, MatchWorkspace work, MatchSink sink) {
         work.block.begin(dimensions, batch, rows, count);
         routes.values().forEach(route -> route.tellOfLadders(sink));
         for (KeyRoute route : routes.values()) {
@@ -154,24 +178,31 @@ public final class PredicateIndex {
                 && routes.computeIfAbsent(shape, KeyRoute::new).add(place);
     }
 
-    private void addToTree(IntArrayList ids, TermPlanner.Plan plan) {
-        List<Expr> conditions = plan.residual();
-        long residual = Terms.NONE;
-        for (int id : ids.toIntArray()) {
+    private void addToTree(Term filter, TermPlanner.Plan plan) {
+        IntArrayList ids = new IntArrayList(plan.terms().size());
+        Object2LongLinkedOpenHashMap<List<Expr>> chains = new Object2LongLinkedOpenHashMap<>(2);
+        for (Draft draft : plan.terms()) {
+            long[] box = draft.box();
+            if (box == null) {
+                continue;
+            }
+            int id = terms.add(box, draft.formula.toLongArray(), filter.template, filter.slot);
+            ids.add(id);
             // An alternative whose hull is empty has no term, but may still spare a row the faults of the next.
             if (plan.overlaps()) {
                 terms.setOwner(id, ids.getInt(0), plan.sharesFaults());
             }
             // A term without a formula settles its filter, unless the faults of the others must be counted.
             if (terms.formulas[id].length > 0 || !terms.isConclusive(id)) {
-                residual = residual != Terms.NONE
-                        ? residual
-                        : residuals.acquire(Filters.connect(Operator.AND, conditions));
-                terms.setResidual(id, residual);
-                residuals.get(Residuals.idOf(residual)).setOwner((int) residual, terms.targets[id]);
+                terms.setResidual(
+                        id,
+                        chains.computeIfAbsent(
+                                plan.residualOf(draft), (List<Expr> left) -> residuals.acquire(left, terms.targets[id])));
             }
             inserter.insert(id);
         }
+        filter.ids = ids.toIntArray();
+        filter.residuals = chains.values().toLongArray();
     }
 
     private void restart() {

@@ -1,5 +1,8 @@
 package dev.millrace.engine.match;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.HashMap;
+import java.util.Map;
 import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.ColumnVector;
@@ -20,6 +23,8 @@ public final class Residual {
     /** Each costs a column of scratch. Later ones stay literals. */
     private static final int MOST_CONSTANTS = 32;
 
+    private static final int MOST_RECENT_TEXTS = 64;
+
     /**
      * An expression without its constants.
      *
@@ -31,19 +36,25 @@ public final class Residual {
     final int id;
     public final Shape shape;
 
+    /** See {@link Residuals#takeCounts}. */
+    int[] families = IntArrays.EMPTY_ARRAY;
+
+    long testCount;
     private final int width;
 
-    /** Each use's constants and {@linkplain #ownerOf owner}, side by side. A double is kept as its bits. */
+    /** Each use's constants and {@linkplain #noteOf notes}, side by side. A double is kept as its bits. */
     private long[] numbers = LongArrays.EMPTY_ARRAY;
 
     private String[] texts = {};
     private final IntArrayList freeUses = new IntArrayList();
+    private final Map<String, String> recentTexts = new HashMap<>(0);
     private int useLimit;
 
-    public Residual(int id, Shape shape, int constantCount) {
+    /** @param wordCount its constants, and any {@linkplain #noteOf notes} */
+    public Residual(int id, Shape shape, int wordCount) {
         this.id = id;
         this.shape = shape;
-        this.width = 1 + constantCount;
+        this.width = wordCount;
     }
 
     /** The condition's shape. Its constants are added to the list. */
@@ -62,19 +73,27 @@ public final class Residual {
                 numbers[use * width + i] = Double.doubleToRawLongBits(real.value());
             } else {
                 texts = ObjectArrays.grow(texts, useLimit * width);
-                texts[use * width + i] = ((Expr.TextLiteral) constants.get(i)).value();
+                texts[use * width + i] = shared(((Expr.TextLiteral) constants.get(i)).value());
             }
         }
         return use;
     }
 
-    void setOwner(int use, long owner) {
-        numbers[(use + 1) * width - 1] = owner;
+    /** Equal texts are then one object, which stays in the cache and is quickly seen to be equal. */
+    private String shared(String text) {
+        if (recentTexts.size() == MOST_RECENT_TEXTS) {
+            recentTexts.clear();
+        }
+        return recentTexts.computeIfAbsent(text, same -> same);
+    }
+
+    void setNote(int use, int note, long value) {
+        numbers[(use + 1) * width - 1 - note] = value;
     }
 
     /** A word for its user, which costs no cache miss once the constants have been read. */
-    long ownerOf(int use) {
-        return numbers[(use + 1) * width - 1];
+    long noteOf(int use, int note) {
+        return numbers[(use + 1) * width - 1 - note];
     }
 
     /** Returns whether any use is left. */

@@ -1,5 +1,6 @@
 package dev.millrace.engine.match;
 
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,12 @@ public final class Term {
 
     /** See {@link Dimensions#takeHeld}. */
     int[] held = IntArrays.EMPTY_ARRAY;
+
+    /** See {@link Leads.Choice#hashes}. */
+    int[] conditions = IntArrays.EMPTY_ARRAY;
+
+    /** The chains of residuals that its terms have. */
+    long[] residuals = LongArrays.EMPTY_ARRAY;
 
     int[] ids = IntArrays.EMPTY_ARRAY;
     KeyRoute.@Nullable Place place;

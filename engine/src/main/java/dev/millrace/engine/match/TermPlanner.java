@@ -28,13 +28,22 @@ final class TermPlanner {
      * @param sharesFaults whether such a row may meet faults that one of those terms does not know of
      * @param residual the filter's conditions that the terms' boxes do not settle
      */
-    record Plan(List<Draft> terms, boolean overlaps, boolean sharesFaults, List<Expr> residual) {}
+    record Plan(List<Draft> terms, boolean overlaps, boolean sharesFaults, List<Expr> residual, Leads.Choice choice) {
+        /** What is left to test for a row in the term's box. */
+        List<Expr> residualOf(Draft term) {
+            List<Expr> left = residual.stream()
+                    .filter(condition -> !term.settled.contains(condition))
+                    .toList();
+            return left.isEmpty() ? List.of(Literals.TRUE) : left;
+        }
+    }
 
     private final Dimensions dimensions;
     private final Formulas formulas;
     private final TextConditions texts;
     private final Hulls hulls;
     private final Implications implications = new Implications();
+    final Leads leads = new Leads(implications);
 
     /** Of the filter in hand. */
     private boolean mayOverlap;
@@ -45,8 +54,8 @@ final class TermPlanner {
     /** How many implications deep the condition in hand is. */
     private int depth;
 
-    /** The conditions that have too many alternatives to be multiplied out. */
-    private final Set<Expr> tooLarge = new HashSet<>(0);
+    /** The checks, and the conditions that have too many alternatives to be multiplied out. */
+    private final Set<Expr> leftWhole = new HashSet<>(0);
 
     TermPlanner(Dimensions dimensions) {
         this.dimensions = dimensions;
@@ -59,27 +68,29 @@ final class TermPlanner {
         List<Expr> residual = new ArrayList<>();
         mayOverlap = false;
         implications.begin((long) GROWTH * Exprs.sizeOf(filter) + FREE_SIZE);
-        List<Draft> alternatives = allOf(Filters.operandsOf(Operator.AND, filter), residual);
+        Leads.Choice choice = leads.choose(filter);
+        List<Draft> alternatives = allOf(Filters.operandsOf(Operator.AND, filter), choice.checks(), residual);
         boolean overlaps = mayOverlap && alternatives.size() > 1;
         List<Draft> terms = new ArrayList<>();
         alternatives.forEach(term -> terms.addAll(hulls.of(term, this::coverOf)));
-        tooLarge.clear();
+        leftWhole.clear();
         implications.begin(0);
         return new Plan(
                 terms,
                 overlaps || terms.stream().anyMatch(term -> term.overlaps),
                 (overlaps || terms.stream().anyMatch(term -> term.sharesFaults))
                         && residual.stream().anyMatch(Filters::mayFault),
-                residual);
+                residual,
+                choice);
     }
 
     private Cover coverOf(Expr condition) {
-        if (tooLarge.contains(condition)) {
+        if (leftWhole.contains(condition)) {
             return Cover.EVERYTHING;
         }
         covers = true;
         mayOverlap = false;
-        List<Draft> choices = allOf(Filters.operandsOf(Operator.AND, condition), new ArrayList<>());
+        List<Draft> choices = allOf(condition);
         covers = false;
         return new Cover(
                 choices.stream().map(Draft::withoutFormula).toList(),
@@ -87,16 +98,22 @@ final class TermPlanner {
                 mayOverlap && choices.size() > 1);
     }
 
-    private List<Draft> allOf(List<Expr> conditions, List<Expr> residual) {
+    private List<Draft> allOf(Expr condition) {
+        return allOf(Filters.operandsOf(Operator.AND, condition), List.of(), new ArrayList<>());
+    }
+
+    private List<Draft> allOf(List<Expr> conditions, List<Expr> checks, List<Expr> residual) {
         long size = 0;
         for (Expr condition : conditions) {
             size += Exprs.sizeOf(condition);
         }
         List<Draft> product = List.of(new Draft());
         boolean mayHaveFaulted = false;
-        for (Expr condition : texts.takeRanges(conditions, covers, product.get(0))) {
+        for (Expr condition : texts.takeRanges(conditions, checks, covers, product.get(0))) {
             // After a fault may have been met, a box must not turn the row away.
-            List<Draft> choices = mayHaveFaulted ? List.of(formulaOf(condition)) : choicesOf(condition);
+            List<Draft> choices = checks.contains(condition)
+                    ? List.of(checkOf(condition, conditions, checks))
+                    : mayHaveFaulted ? List.of(formulaOf(condition)) : choicesOf(condition);
             mayHaveFaulted = mayHaveFaulted || (!covers && Filters.mayFault(condition));
             // Each term also takes the other conditions.
             if (choices.size() > 1
@@ -123,7 +140,7 @@ final class TermPlanner {
         List<Draft> choices = new ArrayList<>();
         Int2ObjectLinkedOpenHashMap<List<long[]>> setsByDimension = new Int2ObjectLinkedOpenHashMap<>();
         for (Expr alternative : alternatives) {
-            for (Draft choice : allOf(Filters.operandsOf(Operator.AND, alternative), new ArrayList<>())) {
+            for (Draft choice : allOf(alternative)) {
                 int dimension = choice.onlyDimension();
                 if (dimension < 0) {
                     choices.add(choice);
@@ -156,7 +173,7 @@ final class TermPlanner {
     }
 
     private List<Draft> leaveWhole(Expr condition) {
-        tooLarge.add(condition);
+        leftWhole.add(condition);
         return List.of(formulaOf(condition));
     }
 
@@ -181,9 +198,19 @@ final class TermPlanner {
             return List.of(draft);
         }
         depth++;
-        List<Draft> choices = allOf(Filters.operandsOf(Operator.AND, implied.condition()), new ArrayList<>());
+        List<Draft> choices = allOf(implied.condition());
         depth--;
         return times(List.of(draft), choices);
+    }
+
+    /** Its faults matter to the index only if a condition that is no check comes after it. */
+    private Draft checkOf(Expr check, List<Expr> conditions, List<Expr> checks) {
+        Draft draft = new Draft();
+        boolean isLast = checks.containsAll(conditions.subList(conditions.indexOf(check), conditions.size()));
+        formulas.writeCheck(check, !isLast, draft.formula);
+        draft.conditions.add(check);
+        leftWhole.add(check);
+        return draft;
     }
 
     private Draft formulaOf(Expr condition) {

@@ -62,7 +62,7 @@ final class TextConditions {
     }
 
     /** Adds what the conditions' bounds on texts imply, and returns the conditions that say more than that. */
-    List<Expr> takeRanges(List<Expr> conditions, boolean ignoresFaults, Draft into) {
+    List<Expr> takeRanges(List<Expr> conditions, List<Expr> checks, boolean ignoresFaults, Draft into) {
         Map<Expr, Expr.Call> lows = new LinkedHashMap<>();
         Map<Expr, Expr.Call> highs = new LinkedHashMap<>();
         for (Expr condition : conditions) {
@@ -70,6 +70,7 @@ final class TextConditions {
                     && call.operator().isComparison()
                     && call.operator().holdsFor(1) != call.operator().holdsFor(-1)
                     && call.operands().get(1) instanceof Expr.TextLiteral
+                    && !checks.contains(call)
                     && (ignoresFaults || !Filters.mayFault(call))) {
                 (call.operator().holdsFor(1) ? lows : highs).put(call.operands().get(0), call);
             }

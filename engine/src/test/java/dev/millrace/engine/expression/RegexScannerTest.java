@@ -2,6 +2,7 @@ package dev.millrace.engine.expression;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.re2j.Matcher;
 import dev.millrace.records.ColumnVector;
 import dev.millrace.sql.plan.Regex;
 import dev.millrace.sql.plan.RegexOutline;
@@ -31,14 +32,24 @@ class RegexScannerTest {
                         .collect(Collectors.joining());
                 Counted counted = new Counted(regex.prepare(text), new long[1]);
                 boolean found = regex.matcher(counted).find();
-                assertThat(scanner.scan(text, payer))
+                assertThat(scanner.find(text, payer))
                         .as("%s with the flags '%s' in '%s'", pattern, flags, text)
-                        .isNotEqualTo(found ? RegexScanner.Answer.NO : RegexScanner.Answer.YES);
+                        .isIn(RegexScanner.UNSURE, found ? 0L : RegexScanner.NOT_FOUND);
                 assertThat(counted.reads[0] * regex.size()).as(pattern).isLessThan(outline.mostSteps(text.length(), 1));
-                matches += scanner.scan(text, payer) == RegexScanner.Answer.YES ? 1 : 0;
+                for (int group = 0; group <= regex.groups(); group++) {
+                    long span = scanner.locate(text, group, payer);
+                    Matcher matcher = regex.matcher(regex.prepare(text));
+                    long expected = matcher.find()
+                            ? (long) matcher.start(group) << Integer.SIZE | matcher.end(group)
+                            : RegexScanner.NOT_FOUND;
+                    assertThat(span)
+                            .as("group %d of %s with the flags '%s' in '%s'", group, pattern, flags, text)
+                            .isIn(RegexScanner.UNSURE, expected);
+                    matches += group > 0 && span >= 0 ? 1 : 0;
+                }
             }
         }
-        assertThat(matches).isGreaterThan(PATTERNS);
+        assertThat(matches).isGreaterThan(PATTERNS / 8);
     }
 
     /** RE2/J seeks a pattern's fixed beginning afresh at each place. */
@@ -49,15 +60,15 @@ class RegexScannerTest {
         Counted counted = new Counted("cc" + "a".repeat(2998), new long[1]);
         assertThat(new Regex(pattern, "").matcher(counted).find()).isFalse();
         assertThat(counted.reads[0] * outline.size()).isBetween(Arguments.MOST_STEPS, outline.mostSteps(3000, 1));
-        assertThat(new RegexScanner(outline).scan(counted.text, payer)).isEqualTo(RegexScanner.Answer.UNSURE);
+        assertThat(new RegexScanner(outline).find(counted.text, payer)).isEqualTo(RegexScanner.UNSURE);
     }
 
     @Test
     void leavesToRe2APatternWithTooManyEdgesAndATextThatIsNotAscii() {
-        assertThat(new RegexScanner(RegexOutline.of("(a?){200}b", "")).scan("ab", payer))
-                .isEqualTo(RegexScanner.Answer.UNSURE);
-        assertThat(new RegexScanner(RegexOutline.of("a.b", "")).scan("aéb", payer))
-                .isEqualTo(RegexScanner.Answer.UNSURE);
+        assertThat(new RegexScanner(RegexOutline.of("(a?){200}b", "")).find("ab", payer))
+                .isEqualTo(RegexScanner.UNSURE);
+        assertThat(new RegexScanner(RegexOutline.of("a.b", "")).find("aéb", payer))
+                .isEqualTo(RegexScanner.UNSURE);
     }
 
     @SuppressWarnings("ArrayRecordComponent") // It is a counter.

@@ -152,7 +152,7 @@ final class RegexAutomaton {
     }
 
     private IntUnaryOperator readGroup(RegexTree.Group group) {
-        int parts = group.captures() && depth == 0 ? 1 : 0;
+        int parts = group.number() > 0 && depth == 0 ? 1 : 0;
         place = new Place(place.zone + 1, place.part + parts);
         depth++;
         IntUnaryOperator inner = readAlternatives(group.inside());

@@ -7,9 +7,10 @@ import java.util.BitSet;
  * What can be told of a {@link Regex} without compiling it, which takes far longer.
  *
  * @param ignoresCase whether the tree is to be matched over a text's small letters
+ * @param isLazy whether a match is the first that the pattern prefers, and not the longest
  * @param size as {@link Regex#size}
  */
-public record RegexOutline(RegexTree.Choice tree, boolean ignoresCase, int size) {
+public record RegexOutline(RegexTree.Choice tree, boolean ignoresCase, boolean isLazy, int size) {
     public static final int ASCII = 128;
 
     /** RE2/J reads each place in a text a few times as it steps, and once more for each character of a fixed beginning that it seeks. */
@@ -19,7 +20,7 @@ public record RegexOutline(RegexTree.Choice tree, boolean ignoresCase, int size)
     public static RegexOutline of(String source, String flags) {
         boolean ignoresCase = Regex.ignoresCase(source, flags);
         RegexDialect dialect = new RegexDialect(Regex.withoutOption(source), ignoresCase);
-        return new RegexOutline(RegexReader.read(dialect.inRe2()), ignoresCase, dialect.size());
+        return new RegexOutline(RegexReader.read(dialect.inRe2()), ignoresCase, dialect.isLazy(), dialect.size());
     }
 
     /** The ASCII characters that a class takes. */

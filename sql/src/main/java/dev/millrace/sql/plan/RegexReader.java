@@ -15,6 +15,7 @@ final class RegexReader {
 
     private final String source;
     private int at;
+    private int groups;
 
     private RegexReader(String source) {
         this.source = source;
@@ -37,8 +38,8 @@ final class RegexReader {
     }
 
     private RegexTree readGroup() {
-        boolean captures = !skip("(?:") && skip("(");
-        RegexTree group = new RegexTree.Group(readChoice(), captures);
+        int number = !skip("(?:") && skip("(") ? ++groups : 0;
+        RegexTree group = new RegexTree.Group(readChoice(), number);
         at++;
         return group;
     }

@@ -30,7 +30,8 @@ public sealed interface RegexTree
     /** Any of its branches, of which there is at least one. A branch is parts in a row. */
     record Choice(List<List<RegexTree>> branches) implements RegexTree {}
 
-    record Group(Choice inside, boolean captures) implements RegexTree {}
+    /** @param number from 1, or 0 if it does not capture */
+    record Group(Choice inside, int number) implements RegexTree {}
 
     /** @param most may be {@link #ENDLESS} */
     record Repeat(RegexTree part, int least, int most, boolean isLazy) implements RegexTree {}
