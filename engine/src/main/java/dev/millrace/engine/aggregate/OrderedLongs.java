@@ -27,9 +27,13 @@ public final class OrderedLongs {
         return scratch;
     }
 
+    static double toDouble(long ordered) {
+        return Double.longBitsToDouble(flipNegative(ordered));
+    }
+
     public static void set(ColumnVector into, int row, long ordered) {
         if (into.type == ColumnType.DOUBLE) {
-            into.doubles[row] = Double.longBitsToDouble(flipNegative(ordered));
+            into.doubles[row] = toDouble(ordered);
         } else {
             into.longs[row] = ordered;
         }

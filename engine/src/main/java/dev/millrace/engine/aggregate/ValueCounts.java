@@ -3,87 +3,110 @@ package dev.millrace.engine.aggregate;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.ColumnVector;
 import dev.millrace.sql.plan.Aggregate;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.math.BigInteger;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
 
-/** How often each value of one column came up in one group: all that the DISTINCT aggregates and the percentiles need. */
+/**
+ * How often each value of one column came up in each of some groups: all that the DISTINCT aggregates and the percentiles need. The groups
+ * are filled one after another, and numbered so.
+ */
 public final class ValueCounts {
-    private final ColumnVector decoded;
+    private final ColumnType type;
 
-    /** Ordered longs, perhaps with repeats. */
-    private final LongArrayList numbers = new LongArrayList();
+    /** Ordered longs. Those of a group that has ended are distinct and rising. A text is only counted, and takes a place here. */
+    private final long[] numbers;
 
-    private final LongArrayList counts = new LongArrayList();
-    private Set<String> texts = new HashSet<>();
-    private long total;
-    private boolean sorted = true;
+    /** In a group that has ended, each includes those before it. */
+    private final long[] counts;
 
-    public ValueCounts(ColumnType type) {
-        decoded = new ColumnVector(type, 1);
+    /** Where each group's values begin, and then where the last one's end. */
+    private final IntArrayList starts = new IntArrayList(2);
+
+    private Set<String> texts = Set.of();
+    private int size;
+    private boolean isSorted = true;
+
+    /** @param most how many will be added */
+    public ValueCounts(ColumnType type, int most) {
+        this.type = type;
+        numbers = new long[type == ColumnType.VARCHAR ? 0 : most];
+        counts = new long[numbers.length];
+    }
+
+    /** Ends the group before, if there is one. */
+    public void beginGroup() {
+        endGroup();
+        texts = type == ColumnType.VARCHAR ? new HashSet<>() : texts;
     }
 
     /** Skips NULL. Numbers are cheapest in rising order. */
     public void add(ColumnVector column, int row, long count) {
         if (column.isNull(row)) {
             return;
-        }
-        total += count;
-        if (column.type == ColumnType.VARCHAR) {
-            texts.add(column.texts[row]);
+        } else if (type == ColumnType.VARCHAR) {
+            size += texts.add(column.texts[row]) ? 1 : 0;
             return;
         }
-        long number = OrderedLongs.of(column, row);
-        sorted &= numbers.isEmpty() || numbers.topLong() <= number;
-        numbers.add(number);
-        counts.add(count);
+        numbers[size] = OrderedLongs.of(column, row);
+        counts[size] = count;
+        isSorted &= size == starts.topInt() || numbers[size - 1] <= numbers[size];
+        size++;
     }
 
-    public void clear() {
-        numbers.clear();
-        counts.clear();
-        texts = texts.isEmpty() ? texts : new HashSet<>();
-        total = 0;
-        sorted = true;
+    /** Follows the last group's values. */
+    public void endGroup() {
+        if (!starts.isEmpty() && type != ColumnType.VARCHAR) {
+            int from = starts.topInt();
+            if (!isSorted) {
+                LongArrays.radixSort(numbers, counts, from, size);
+            }
+            int end = from;
+            long total = 0;
+            for (int at = from; at < size; at++) {
+                total += counts[at];
+                end += at > from && numbers[at] == numbers[end - 1] ? 0 : 1;
+                numbers[end - 1] = numbers[at];
+                counts[end - 1] = total;
+            }
+            size = end;
+        }
+        starts.add(size);
+        texts = Set.of();
+        isSorted = true;
     }
 
     /** Sets the result's first row, and returns false if the aggregate is NULL instead. */
-    public boolean finish(Aggregate.Kind kind, double fraction, ColumnVector result) {
-        if (!sorted) {
-            LongArrays.radixSort(numbers.elements(), counts.elements(), 0, numbers.size());
-            sorted = true;
-        }
+    public boolean finish(int group, Aggregate.Kind kind, double fraction, ColumnVector result) {
+        int from = starts.getInt(group);
+        int to = starts.getInt(group + 1);
         if (kind == Aggregate.Kind.COUNT_DISTINCT) {
-            result.longs[0] = distinctCount();
-        } else if (total == 0) {
+            result.longs[0] = (long) to - from;
+        } else if (from == to) {
             return false;
         } else if (kind == Aggregate.Kind.SUM_DISTINCT || kind == Aggregate.Kind.AVG_DISTINCT) {
-            return sumDistinct(kind == Aggregate.Kind.AVG_DISTINCT ? distinctCount() : 1, result);
+            return sumDistinct(from, to, kind == Aggregate.Kind.AVG_DISTINCT ? (long) to - from : 1, result);
         } else if (kind == Aggregate.Kind.PERCENTILE_DISC) {
-            OrderedLongs.set(result, 0, numberAt(Math.max(0, (long) Math.ceil(fraction * (double) total) - 1)));
+            long position = Math.max(0, (long) Math.ceil(fraction * (double) counts[to - 1]) - 1);
+            OrderedLongs.set(result, 0, numberAt(from, to, position));
         } else {
-            result.doubles[0] = interpolated(fraction * (double) (total - 1)) + 0.0;
+            result.doubles[0] = interpolated(from, to, fraction * (double) (counts[to - 1] - 1)) + 0.0;
         }
         return true;
     }
 
-    public boolean isEmpty() {
-        return total == 0;
+    public boolean isEmpty(int group) {
+        return starts.getInt(group) == starts.getInt(group + 1);
     }
 
     /** Exact, as SUM is. False if it overflows. */
-    private boolean sumDistinct(long divisor, ColumnVector result) {
+    private boolean sumDistinct(int from, int to, long divisor, ColumnVector result) {
         WideSum sum = WideSum.ofInteger(0);
-        for (int i = 0; i < numbers.size(); i++) {
-            if (i == 0 || numbers.getLong(i) != numbers.getLong(i - 1)) {
-                OrderedLongs.set(decoded, 0, numbers.getLong(i));
-                sum = sum.plus(
-                        decoded.type == ColumnType.DOUBLE
-                                ? WideSum.of(decoded.doubles[0])
-                                : WideSum.ofInteger(decoded.longs[0]));
-            }
+        for (int at = from; at < to; at++) {
+            sum = sum.plus(type == ColumnType.DOUBLE ? WideSum.of(doubleOf(numbers[at])) : WideSum.ofInteger(numbers[at]));
         }
         if (result.type != ColumnType.DOUBLE) {
             result.longs[0] = sum.units().longValue();
@@ -93,33 +116,21 @@ public final class ValueCounts {
         return Double.isFinite(result.doubles[0]);
     }
 
-    private long distinctCount() {
-        long distinct = texts.size();
-        for (int i = 0; i < numbers.size(); i++) {
-            distinct += i == 0 || numbers.getLong(i) != numbers.getLong(i - 1) ? 1 : 0;
-        }
-        return distinct;
-    }
-
-    private double interpolated(double position) {
+    private double interpolated(int from, int to, double position) {
         double share = position - Math.floor(position);
-        double below = doubleAt((long) position);
-        double above = share == 0 ? below : doubleAt((long) position + 1);
+        double below = doubleOf(numberAt(from, to, (long) position));
+        double above = share == 0 ? below : doubleOf(numberAt(from, to, (long) position + 1));
         double gap = above - below;
         return Double.isFinite(gap) ? below + gap * share : below * (1 - share) + above * share;
     }
 
-    private double doubleAt(long position) {
-        OrderedLongs.set(decoded, 0, numberAt(position));
-        return decoded.type == ColumnType.DOUBLE ? decoded.doubles[0] : (double) decoded.longs[0];
+    private double doubleOf(long number) {
+        return type == ColumnType.DOUBLE ? OrderedLongs.toDouble(number) : (double) number;
     }
 
-    /** The position counts from 0, through all the values in order. */
-    private long numberAt(long position) {
-        int index = 0;
-        for (long through = counts.getLong(0); through <= position; through += counts.getLong(index)) {
-            index++;
-        }
-        return numbers.getLong(index);
+    /** The position counts from 0, through all of a group's values in order. */
+    private long numberAt(int from, int to, long position) {
+        int found = Arrays.binarySearch(counts, from, to, position + 1);
+        return numbers[found < 0 ? -found - 1 : found];
     }
 }

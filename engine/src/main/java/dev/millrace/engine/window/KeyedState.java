@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A windowed fold that has keys, and so groups of its own. */
 final class KeyedState extends PaneState {
+    /** One of a fold's windows. */
+    record Span(KeyedState fold, long start, long end) {}
+
     private @Nullable SlidingGroups groups;
     private boolean isWorthPreparing;
 
@@ -73,13 +76,21 @@ final class KeyedState extends PaneState {
         if (query.isRehearsing()) {
             return true;
         }
-        if (!commons.writer.begin(query, all.size())) {
+        Projection projection = Objects.requireNonNull(query.projection);
+        Rollup rollup = projection.rollup;
+        long start = readsFrom(query);
+        Rollup.Rolled known = rollup == null || scheduledCount == 1 ? null : commons.rolled.get(new Span(this, start, query.nextEnd));
+        if (rollup != null && known != null) {
+            return commons.writer.begin(query, known.coarse().size())
+                    && commons.writer.write(query, rollup.of(known, projection.groupRows.layout));
+        } else if (!commons.writer.begin(query, all.size())) {
             return false;
         }
-        int[] order = Objects.requireNonNull(query.projection).readsInOrder() ? all.sort() : null;
-        long start = readsFrom(query);
+        int[] order = projection.readsInOrder() ? all.sort() : null;
         WindowGroups window = all.since(start, commons.scratch);
-        boolean anyGroup = commons.writer.write(query, window, order);
+        boolean anyGroup = rollup == null
+                ? commons.writer.write(query, window, order)
+                : commons.writer.write(query, rollUp(rollup, query, window, order));
         Grids.Edges edges = grids().at(query.nextEnd);
         if (start <= edges.closingFrom()) {
             all.keepOnly(window, commons.scratch);
@@ -90,6 +101,19 @@ final class KeyedState extends PaneState {
             all.passTo(edges, commons.scratch);
         }
         return anyGroup;
+    }
+
+    /** The fold's other queries are spared the work. */
+    private Rollup.Rolled rollUp(Rollup rollup, StandingQuery query, WindowGroups window, int @Nullable [] order) {
+        Projection projection = Objects.requireNonNull(query.projection);
+        Rollup.Rolled rolled = rollup.of(window, order, projection.groupRows.layout, query, projection.rowsInBlock(window));
+        if (scheduledCount > 1) {
+            if (!commons.rolled.isEmpty() && commons.rolled.keySet().iterator().next().end != query.nextEnd) {
+                commons.rolled.clear();
+            }
+            commons.rolled.put(new Span(this, readsFrom(query), query.nextEnd), rolled);
+        }
+        return rolled;
     }
 
     @Override

@@ -1,5 +1,7 @@
 package dev.millrace.engine.window;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
 import dev.millrace.engine.group.BodyMerger;
 import dev.millrace.engine.group.Grids;
 import dev.millrace.engine.group.GroupScratch;
@@ -16,6 +18,10 @@ final class PaneCommons {
     final BodyMerger merger;
     final SharedPanes shared;
     final WindowWriter writer;
+
+    /** Of the windows that are closing now, those that several queries may read. */
+    final Map<KeyedState.Span, Rollup.Rolled> rolled = new LinkedHashMap<>();
+
     final Interner<Set<WindowGrid>, Grids> grids = new Interner<>();
 
     /**
@@ -47,5 +53,6 @@ final class PaneCommons {
         scratch.release();
         shared.release();
         writer.release();
+        rolled.clear();
     }
 }

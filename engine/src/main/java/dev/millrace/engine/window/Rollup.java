@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Rollup {
     private static final int[] FIRST_ROW = {0};
+    private static final int NO_CELL = -1;
 
     /** An aggregate of the values of the fine groups' key at this position after the query's own. */
     record Summary(Aggregate.Kind kind, int argument, double fraction, ColumnType type) {}
@@ -58,96 +59,105 @@ final class Rollup {
 
     final GroupRows fine;
     final Shape shape;
-    /** How many sums of the last window were too large for their type. */
-    int overflows;
-
     private final GroupBlock block = new GroupBlock();
     private final @Nullable ColumnVector[] keptValues;
     private final int[] rowCells = new int[GroupRows.CAPACITY];
+    private final byte[] keyScratch = new byte[Long.BYTES];
+    private final Arguments[] results;
+
+    /**
+     * A window of a fold, as some query's own groups, with each group's values in order. Any other query of the fold can make its groups
+     * of that.
+     *
+     * @param overflows how many sums were too large for their type
+     */
+    record Rolled(Rollup maker, Groups coarse, List<ValueCounts> values, int overflows) {}
 
     Rollup(Shape shape, GroupRows fine) {
         this.shape = shape;
         this.fine = fine;
         keptValues = new ColumnVector[fine.keyCount()];
         Arrays.setAll(keptValues, key -> key < shape.keyCount ? null : fine.key(key));
+        results = shape.summaries.stream()
+                .map(summary -> new Arguments(new ColumnVector(summary.type, 1), row -> Arguments.NO_STAMP, row -> 0))
+                .toArray(Arguments[]::new);
     }
 
-    /** The query's own groups in its oldest open window. The layout is the fold's, and then a MAX for each summary. */
-    WindowGroups of(
-            WindowGroups window, int @Nullable [] order, CellLayout layout, StandingQuery query, int rowsInBlock) {
+    /**
+     * The query's own groups in its oldest open window. The layout is the fold's, and then a MAX for each summary. The fine groups come in
+     * order, so those of one coarse group are together.
+     */
+    Rolled of(WindowGroups window, int @Nullable [] order, CellLayout layout, StandingQuery query, int rowsInBlock) {
         block.limit = rowsInBlock;
-        overflows = 0;
-        Gathering gathering = new Gathering(layout);
+        Groups coarse = new Groups(layout);
+        ValueCounts[] values = new ValueCounts[fine.keyCount() - shape.keyCount];
+        Arrays.setAll(values, at -> new ValueCounts(shape.fine.keyTypes().get(shape.keyCount + at), window.count()));
+        Bytes coarseKey = Bytes.EMPTY;
+        int cell = NO_CELL;
         for (int next = 0; next < window.size(); ) {
             next = block.fill(window, order, next, window.size());
             fine.set(window, block, query, keptValues);
             for (int row = 0; row < block.count; row++) {
-                rowCells[row] = gathering.add(window.keys(), block.groups[row], row);
-            }
-            // The coarse layout begins as the fine one does.
-            fine.layout.merge(window.totals(), block.cells, rowCells, block.count, gathering.coarse);
-        }
-        gathering.finishGroup();
-        fine.release(window.size());
-        return gathering.coarse.asWindow();
-    }
-
-    /** One window's work. The fine groups come in order, so those of one coarse group are together. */
-    private final class Gathering {
-        private static final int NO_CELL = -1;
-
-        final Groups coarse;
-        private final CellLayout layout;
-        private final List<ValueCounts> values;
-        private final List<Arguments> results;
-        private final int[] cell = {NO_CELL};
-        private final byte[] keyScratch = new byte[Long.BYTES];
-        private Bytes coarseKey = Bytes.EMPTY;
-
-        Gathering(CellLayout layout) {
-            this.layout = layout;
-            coarse = new Groups(layout);
-            values = shape.fine.keyTypes().stream()
-                    .skip(shape.keyCount)
-                    .map(ValueCounts::new)
-                    .toList();
-            results = shape.summaries.stream()
-                    .map(summary ->
-                            new Arguments(new ColumnVector(summary.type, 1), row -> Arguments.NO_STAMP, row -> 0))
-                    .toList();
-        }
-
-        /** Returns the cell of the row's coarse group. */
-        int add(GroupRecords keys, int group, int row) {
-            if (cell[0] == NO_CELL || shape.keyCount > 0) {
-                Bytes whole = keys.key(group, keyScratch);
-                // A short key needs its last zeros again, to compare with a long one's.
-                Bytes key =
-                        GroupKeys.values(whole.length() < Long.BYTES ? Bytes.of(keyScratch) : whole, 0, shape.keyCount);
-                if (cell[0] == NO_CELL || !key.equals(coarseKey)) {
-                    finishGroup();
-                    cell[0] = coarse.fill(key);
+                Bytes key = shape.keyCount == 0 ? coarseKey : coarseKeyOf(window.keys(), block.groups[row]);
+                if (cell == NO_CELL || (shape.keyCount > 0 && !key.equals(coarseKey))) {
+                    cell = coarse.fill(key);
                     coarseKey = Bytes.of(key.toArray());
+                    for (ValueCounts each : values) {
+                        each.beginGroup();
+                    }
+                }
+                rowCells[row] = cell;
+                long records = shape.fine.finishers().isEmpty() ? 1 : fine.aggregate(0).longs[row];
+                for (int at = 0; at < values.length; at++) {
+                    values[at].add(fine.key(shape.keyCount + at), row, records);
                 }
             }
-            long records = shape.fine.finishers().isEmpty() ? 1 : fine.aggregate(0).longs[row];
-            for (int i = 0; i < values.size(); i++) {
-                values.get(i).add(fine.key(shape.keyCount + i), row, records);
-            }
-            return cell[0];
+            // The coarse layout begins as the fine one does.
+            fine.layout.merge(window.totals(), block.cells, rowCells, block.count, coarse);
         }
+        fine.release(window.size());
+        for (ValueCounts each : values) {
+            each.endGroup();
+        }
+        return summarise(coarse, List.of(values), layout);
+    }
 
-        void finishGroup() {
-            for (int i = 0; cell[0] != NO_CELL && i < results.size(); i++) {
+    /** The same, from what another query of the fold has made of that window. */
+    Rolled of(Rolled other, CellLayout layout) {
+        if (other.maker.equals(this)) {
+            return other;
+        }
+        Groups coarse = new Groups(layout);
+        WindowGroups theirs = other.coarse.asWindow();
+        for (int group = 0; group < theirs.size(); group++) {
+            block.cells[0] = theirs.cellOf(group);
+            rowCells[0] = coarse.fill(theirs.keys().key(group, keyScratch));
+            fine.layout.merge(theirs.totals(), block.cells, rowCells, 1, coarse);
+        }
+        return summarise(coarse, other.values, layout);
+    }
+
+    private Bytes coarseKeyOf(GroupRecords keys, int group) {
+        Bytes whole = keys.key(group, keyScratch);
+        // A short key needs its last zeros again, to compare with a long one's.
+        return GroupKeys.values(whole.length() < Long.BYTES ? Bytes.of(keyScratch) : whole, 0, shape.keyCount);
+    }
+
+    private Rolled summarise(Groups coarse, List<ValueCounts> values, CellLayout layout) {
+        int overflows = 0;
+        WindowGroups window = coarse.asWindow();
+        for (int group = 0; group < window.size(); group++) {
+            rowCells[0] = window.cellOf(group);
+            for (int i = 0; i < results.length; i++) {
                 Summary summary = shape.summaries.get(i);
-                if (values.get(summary.argument)
-                        .finish(summary.kind, summary.fraction, results.get(i).values())) {
-                    layout.accumulate(shape.fine.states().size() + i, results.get(i), FIRST_ROW, cell, 1, coarse);
-                } else if (!values.get(summary.argument).isEmpty()) {
+                ValueCounts own = values.get(summary.argument);
+                if (own.finish(group, summary.kind, summary.fraction, results[i].values())) {
+                    layout.accumulate(shape.fine.states().size() + i, results[i], FIRST_ROW, rowCells, 1, coarse);
+                } else if (!own.isEmpty(group)) {
                     overflows++;
                 }
             }
-            values.forEach(ValueCounts::clear);
         }
+        return new Rolled(this, coarse, values, overflows);
     }
 }

@@ -66,8 +66,17 @@ final class WindowWriter {
      * @param order of the groups by key, if the query {@link Projection#readsInOrder} and that is not their own
      */
     boolean write(StandingQuery query, WindowGroups kept, int @Nullable [] order) {
+        return write(query, kept, order, 0);
+    }
+
+    /** The same for a query that has a {@link Rollup}. */
+    boolean write(StandingQuery query, Rollup.Rolled rolled) {
+        return write(query, rolled.coarse().asWindow(), null, rolled.overflows());
+    }
+
+    private boolean write(StandingQuery query, WindowGroups window, int @Nullable [] order, long faults) {
         try {
-            boolean anyGroup = writeWindow(query, kept, order);
+            boolean anyGroup = writeWindow(query, window, order, faults);
             work.end(query);
             return anyGroup;
         } catch (BrokenOff spent) {
@@ -83,14 +92,11 @@ final class WindowWriter {
         }
     }
 
-    private boolean writeWindow(StandingQuery query, WindowGroups kept, int @Nullable [] order) {
+    private boolean writeWindow(StandingQuery query, WindowGroups window, int @Nullable [] order, long earlierFaults) {
         Projection projection = Objects.requireNonNull(query.projection);
-        Rollup rollup = projection.rollup;
-        block.limit = projection.rowsInBlock(kept);
+        block.limit = projection.rowsInBlock(window);
         hasLargeScratch |= projection.isLarge;
-        WindowGroups window =
-                rollup == null ? kept : rollup.of(kept, order, projection.groupRows.layout, query, block.limit);
-        long faults = rollup == null ? 0 : rollup.overflows;
+        long faults = earlierFaults;
         overflows = 0;
         boolean anyGroup;
         if (projection.selects()) {
@@ -100,7 +106,7 @@ final class WindowWriter {
             int count = passing.choose();
             writeRows(query, projection, window, passing.groups(), count);
         } else {
-            anyGroup = writeRows(query, projection, window, rollup == null ? order : null, window.size()) > 0;
+            anyGroup = writeRows(query, projection, window, order, window.size()) > 0;
             faults += overflows;
         }
         results.addFaults(query, faults + evaluator.takeFaults());
