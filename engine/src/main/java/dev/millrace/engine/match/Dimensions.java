@@ -202,8 +202,8 @@ final class Dimensions {
             return variants < MOST_VARIANTS
                     && demand.ask(source.stableHash(), isBounded ? ASKS_OF_A_VERY_POPULAR_ONE : ASKS_OF_A_POPULAR_ONE);
         }
-        return variants < MOST_NEEDED_VARIANTS
-                && demand.ask(source.stableHash(), variants == 0 ? 1 : variants < MOST_VARIANTS ? 2 : ASKS_OF_A_POPULAR_ONE);
+        int enough = variants == 0 && use != Use.OPERAND ? 1 : variants < MOST_VARIANTS ? 2 : ASKS_OF_A_POPULAR_ONE;
+        return variants < MOST_NEEDED_VARIANTS && demand.ask(source.stableHash(), enough);
     }
 
     private void count(Dimension.Source source, int change) {

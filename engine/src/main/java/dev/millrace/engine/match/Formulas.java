@@ -39,6 +39,7 @@ final class Formulas {
     private static final Operator[] OPERATORS = Operator.values();
     private static final Scalar[] FUNCTIONS = Scalar.values();
     private static final ColumnType[] TYPES = ColumnType.values();
+    private static final long DAY_MS = 86_400_000;
     private static final Expr TWO = new Expr.DoubleLiteral(2);
 
     private final Dimensions dimensions;
@@ -184,6 +185,8 @@ final class Formulas {
         if (dimension != null) {
             out.add(dimension.id);
             return Form.DIMENSION;
+        } else if (Scalar.calledBy(expr) == Scalar.DATE_TRUNC) {
+            return writeTruncation(Scalar.argumentsOf((Expr.Call) expr), hasOtherWay, out);
         } else if (!(expr instanceof Expr.Call call && seesInto(call))) {
             return Filters.mayFault(expr) ? writeOpaque((Expr.Call) expr, out) : Form.UNKNOWN;
         } else if (isSquare(call)) {
@@ -196,6 +199,22 @@ final class Formulas {
             }
             return isFunction ? Form.FUNCTION : Form.CALL;
         }
+    }
+
+    /** The unit is written as the longest that it can be. */
+    private Form writeTruncation(List<Expr> arguments, boolean hasOtherWay, LongArrayList out) {
+        write(arguments.get(0), hasOtherWay, out);
+        long longestMs = switch (arguments.get(1) instanceof Expr.TextLiteral unit ? unit.value() : "") {
+            case "SECOND" -> 1000;
+            case "MINUTE" -> 60_000;
+            case "HOUR" -> 3_600_000;
+            case "DAY" -> DAY_MS;
+            case "WEEK" -> 7 * DAY_MS;
+            case "MONTH" -> 31 * DAY_MS;
+            default -> 1000 * 366 * DAY_MS;
+        };
+        write(new Expr.LongLiteral(longestMs, ColumnType.BIGINT), hasOtherWay, out);
+        return Form.FUNCTION;
     }
 
     private Form writeOpaque(Expr.Call call, LongArrayList out) {

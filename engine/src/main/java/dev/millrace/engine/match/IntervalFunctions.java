@@ -58,6 +58,7 @@ final class IntervalFunctions {
             case TO_TIMESTAMP -> inCalendar(x, Math.floor(x.low * 1000), Math.ceil(x.high * 1000));
             case ADD_MONTHS -> addMonths(x, second);
             case DATE_BIN -> bin(x, second, third);
+            case DATE_TRUNC -> inCalendar(x, x.low - second.high, x.high);
             default -> false;
         };
     }

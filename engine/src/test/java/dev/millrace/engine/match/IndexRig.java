@@ -1,5 +1,6 @@
 package dev.millrace.engine.match;
 
+import dev.millrace.records.wire.Bytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.engine.expression.Effort;
@@ -81,16 +82,18 @@ final class IndexRig implements MatchSink {
 
     /** Takes the batch's first rows through their encoding, so that its texts have tags, from a pool that is too small for them. */
     void tagTexts(int count) {
-        List<ColumnType> types = IntStream.range(0, batch.columnCount())
-                .mapToObj(column -> batch.column(column).type)
-                .toList();
-        RowsWriter writer = new RowsWriter(types);
+        RowsWriter writer = new RowsWriter(types());
         batch.setRowCount(count);
         writer.write(batch);
+        read(writer.finish().bytes());
+    }
+
+    /** Fills the batch with encoded rows. */
+    void read(Bytes rows) {
         pool.limitTo(50_000);
-        RowsReader reader = new RowsReader(types, pool);
-        reader.reset(writer.finish().bytes());
-        boolean[] wanted = new boolean[types.size()];
+        RowsReader reader = new RowsReader(types(), pool);
+        reader.reset(rows);
+        boolean[] wanted = new boolean[batch.columnCount()];
         Arrays.fill(wanted, true);
         reader.next(batch, wanted);
     }
@@ -152,6 +155,12 @@ final class IndexRig implements MatchSink {
     @Override
     public void faulted(int template, int slot, long faults) {
         folds.get(slot).faults += faults;
+    }
+
+    private List<ColumnType> types() {
+        return IntStream.range(0, batch.columnCount())
+                .mapToObj(column -> batch.column(column).type)
+                .toList();
     }
 
     private void forEachFold(Consumer<Fold> action) {

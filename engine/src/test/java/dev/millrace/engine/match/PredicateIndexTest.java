@@ -1,5 +1,7 @@
 package dev.millrace.engine.match;
 
+import dev.millrace.engine.cliffs.Readings;
+import dev.millrace.engine.cliffs.Rule;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.records.ColumnBatch;
@@ -22,6 +24,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class PredicateIndexTest {
     private static final int FIRST_SEED = Integer.getInteger("match.from", 0);
     private static final int SEEDS = Integer.getInteger("match.seeds", 24);
+
+    /** docs/engine-performance.md lists these among what costs more. */
+    private static final List<String> STILL_SCANNED = List.of("POSITION(code IN", "LIKE path ||", "ACOS(LEAST(");
 
     static IntStream seeds() {
         return IntStream.range(FIRST_SEED, FIRST_SEED + SEEDS);
@@ -169,6 +174,45 @@ class PredicateIndexTest {
         assertThat(work / rows.length).isLessThan(500);
         assertThat(rig.depth()).as("the deepest leaf").isLessThan(60);
         rig.matchAndCheck(Arrays.copyOf(rows, 200));
+    }
+
+    static Stream<Named<Rule>> rules() {
+        return Rule.all().stream()
+                .filter(rule -> List.of("numbers", "times", "texts").contains(rule.section()))
+                .filter(rule -> STILL_SCANNED.stream().noneMatch(rule.spelling()::contains))
+                .map(rule -> Named.of(rule.spelling(), rule));
+    }
+
+    /** Testing each of these filters would count thousands of units for a row. */
+    @ParameterizedTest
+    @MethodSource("rules")
+    void noSpellingIsTestedOnEveryRow(Rule rule) {
+        IndexRig rig = new IndexRig(Readings.COLUMNS.substring(0, Readings.COLUMNS.indexOf(", WATERMARK")));
+        for (int index = 0; index < Readings.SITES; index += 23) {
+            rig.add(Rule.fill(rule.spelling(), index), index % 3);
+        }
+        int[] rows = IntStream.range(0, 1024).toArray();
+        long work = 0;
+        for (int block = 0; block < 4; block++) {
+            rig.read(Readings.draw(rows.length, 1_800_000_000_000L, new Random(block)));
+            work = rig.match(rows);
+        }
+        assertThat(work / rows.length).isLessThan(3000);
+        rig.matchAndCheck(Arrays.copyOf(rows, 60));
+    }
+
+    @Test
+    void aCheckThatMostRowsGetToIsIndexedAfterAll() {
+        IndexRig rig = new IndexRig("k INT, x DOUBLE, y DOUBLE");
+        for (int i = 0; i < 1000; i++) {
+            rig.add("k = 0 AND x / y > " + (100 + i), 0);
+        }
+        Arrays.fill(rig.batch.column(2).doubles, 1);
+        int[] rows = IntStream.range(0, 1024).toArray();
+        assertThat(rig.match(rows) / rows.length).isLessThan(10_000);
+        assertThat(rig.match(rows) / rows.length).isLessThan(100);
+        Arrays.setAll(rig.batch.column(1).doubles, row -> row);
+        rig.matchAndCheck(rows);
     }
 
     static Stream<Named<String>> hugeFilters() {

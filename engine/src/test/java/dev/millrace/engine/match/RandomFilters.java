@@ -225,6 +225,8 @@ final class RandomFilters {
                     "TRUNC(" + value + " - ~, " + pick("1", "-1", "k") + ")");
             default -> "CAST("
                     + pick(
+                            "DATE_TRUNC('" + pick("second", "week", "year") + "', CAST(n * # AS TIMESTAMP))",
+                            "EXTRACT(DOW FROM CAST(n AS TIMESTAMP) AT TIME ZONE 'Europe/Paris')",
                             "TO_TIMESTAMP(" + value + " + ~)",
                             "DATE_BIN(INTERVAL '7 ms', CAST(n - # AS TIMESTAMP), CAST(m AS TIMESTAMP))",
                             "CAST(n - # AS TIMESTAMP) + INTERVAL '" + random.nextInt(-30, 30) + " months'")
