@@ -6,7 +6,9 @@
  * row must pass any. A term is a <em>box</em>, which is a set of keys on each of some dimensions, and a <em>formula</em> for
  * what no box can say. The filter's <em>residual</em> is evaluated only for the pairs that neither has settled.
  *
- * <p>A formula is given the box that it implies, which is its {@linkplain dev.millrace.engine.match.Hulls hull}.
+ * <p>A formula is given the box that it implies, which is its {@linkplain dev.millrace.engine.match.Hulls hull}. That comes from interval
+ * arithmetic, or from a simpler condition that it {@linkplain dev.millrace.engine.match.Implied implies}. Of a filter's costly conditions,
+ * only its {@linkplain dev.millrace.engine.match.Leads lead} is planned so at first.
  *
  * <p>Terms are kept in a tree that cuts the space of rows into <em>cells</em>. Each leaf lists the terms that a row in its cell
  * can pass, which interval arithmetic decides for a formula. A leaf is split only once rows have wasted more tests in it than a split
