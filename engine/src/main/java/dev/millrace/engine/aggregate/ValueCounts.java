@@ -30,7 +30,7 @@ public final class ValueCounts {
     private int size;
     private boolean isSorted = true;
 
-    /** @param most how many will be added */
+    /** So many values will be added at most. */
     public ValueCounts(ColumnType type, int most) {
         this.type = type;
         numbers = new long[type == ColumnType.VARCHAR ? 0 : most];
@@ -106,7 +106,8 @@ public final class ValueCounts {
     private boolean sumDistinct(int from, int to, long divisor, ColumnVector result) {
         WideSum sum = WideSum.ofInteger(0);
         for (int at = from; at < to; at++) {
-            sum = sum.plus(type == ColumnType.DOUBLE ? WideSum.of(doubleOf(numbers[at])) : WideSum.ofInteger(numbers[at]));
+            sum = sum.plus(
+                    type == ColumnType.DOUBLE ? WideSum.of(doubleOf(numbers[at])) : WideSum.ofInteger(numbers[at]));
         }
         if (result.type != ColumnType.DOUBLE) {
             result.longs[0] = sum.units().longValue();

@@ -1,9 +1,9 @@
 package dev.millrace.engine.expression;
 
-import java.util.function.Function;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import dev.millrace.records.ColumnVector;
 import dev.millrace.records.Limits;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.function.Function;
 
 /** One row's arguments to a function, and what the function has spent on them. */
 final class Arguments {
@@ -70,7 +70,8 @@ final class Arguments {
     }
 
     /** What is made of a text argument. That is seldom another than in the row before, so the last is kept. */
-    @SuppressWarnings({"unchecked", "ReferenceEquality"}) // Each argument has one meaning, and an equal text is only made again.
+    @SuppressWarnings({"unchecked", "ReferenceEquality"
+    }) // Each argument has one meaning, and an equal text is only made again.
     <T> T made(int index, Function<String, T> maker) {
         if (madeOf[index] != text(index)) {
             made[index] = maker.apply(text(index));

@@ -11,8 +11,8 @@ import java.util.function.ToIntFunction;
  */
 final class Compiled<K, V> {
     /** A sixty-fourth of the heap. If the patterns in use did not fit, each match would compile its own again. */
-    private static final long MOST_WEIGHT = Math.max(100_000, Runtime.getRuntime().maxMemory() / 64 / 100);
-
+    private static final long MOST_WEIGHT =
+            Math.max(100_000, Runtime.getRuntime().maxMemory() / 64 / 100);
 
     private final Map<K, V> byKey = new ConcurrentHashMap<>();
     private final Function<K, V> compiler;

@@ -1,7 +1,7 @@
 package dev.millrace.engine.expression;
 
-import dev.millrace.records.ColumnVector;
 import com.fasterxml.jackson.core.io.NumberOutput;
+import dev.millrace.records.ColumnVector;
 import dev.millrace.sql.plan.Scalar;
 import java.math.BigDecimal;
 import java.math.RoundingMode;

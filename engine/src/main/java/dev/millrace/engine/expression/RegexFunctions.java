@@ -1,8 +1,8 @@
 package dev.millrace.engine.expression;
 
-import dev.millrace.sql.plan.RegexOutline;
 import com.google.re2j.Matcher;
 import dev.millrace.sql.plan.Regex;
+import dev.millrace.sql.plan.RegexOutline;
 import dev.millrace.sql.plan.Scalar;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

@@ -90,7 +90,8 @@ final class RegexScanner {
         if (text.length() > longestText || !Texts.isAscii(text)) {
             return UNSURE;
         }
-        // For each place: where in the text it was last reached, and by which thread. Then two lists of threads, in order of their starts.
+        // For each place: where in the text it was last reached, and by which thread. Then two lists of threads, in
+        // order of their starts.
         int[] lists = payer.scratch((2 + 2 * THREAD) * placeCount);
         Arrays.fill(lists, 0, placeCount, -1);
         int now = 2 * placeCount;
@@ -115,7 +116,8 @@ final class RegexScanner {
                         payer.count(steps);
                         return 0;
                     }
-                    long own = group == 0 ? spanOf(lists[thread + 1], at) : spanOf(lists[thread + 2], lists[thread + 3]);
+                    long own =
+                            group == 0 ? spanOf(lists[thread + 1], at) : spanOf(lists[thread + 2], lists[thread + 3]);
                     span = own < 0 || (matchEnd == at && own != span) ? UNSURE : own;
                     start = lists[thread + 1];
                     matchEnd = at;

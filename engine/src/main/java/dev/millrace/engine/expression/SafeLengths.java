@@ -1,9 +1,9 @@
 package dev.millrace.engine.expression;
 
-import dev.millrace.sql.plan.Literals;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.Limits;
 import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.Literals;
 import dev.millrace.sql.plan.Operator;
 import dev.millrace.sql.plan.RegexOutline;
 import dev.millrace.sql.plan.Scalar;
@@ -53,7 +53,9 @@ public final class SafeLengths {
     public static boolean mayBeLong(Expr value) {
         return value.type() == ColumnType.VARCHAR
                 && !Literals.isLiteral(value)
-                && !(value instanceof Expr.Call call && call.operator() == Operator.CAST && call.operands().get(0).type() != ColumnType.VARCHAR);
+                && !(value instanceof Expr.Call call
+                        && call.operator() == Operator.CAST
+                        && call.operands().get(0).type() != ColumnType.VARCHAR);
     }
 
     /** It seeks its second argument in its first, and each character of that may become so many. */

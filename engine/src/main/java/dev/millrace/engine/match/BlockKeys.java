@@ -333,7 +333,9 @@ final class BlockKeys {
                     ? first
                     : values.type == ColumnType.VARCHAR
                             ? values.texts[row].length()
-                            : values.type == ColumnType.DOUBLE ? OrderedLongs.of(values.doubles[row]) : values.longs[row];
+                            : values.type == ColumnType.DOUBLE
+                                    ? OrderedLongs.of(values.doubles[row])
+                                    : values.longs[row];
             into[row] = measure < first || measure > last ? Keys.FAULTS : 0;
         }
     }
@@ -412,7 +414,8 @@ final class BlockKeys {
     private ColumnVector evaluate(Dimension dimension) {
         faults.clear();
         evaluator.effort.takeUncharged();
-        ColumnVector values = evaluator.evaluateDistinct(dimension.source.computed(), batch, rows, count, faultListener);
+        ColumnVector values =
+                evaluator.evaluateDistinct(dimension.source.computed(), batch, rows, count, faultListener);
         charge(dimension);
         return values;
     }

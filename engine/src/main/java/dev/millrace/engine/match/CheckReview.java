@@ -1,11 +1,11 @@
 package dev.millrace.engine.match;
 
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import dev.millrace.engine.sharing.Exprs;
 import dev.millrace.sql.plan.Expr;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -32,7 +32,6 @@ final class CheckReview {
     /** A lead is weak if it finds one row in so many. */
     private static final int ROWS_FOR_A_FIND = 32;
 
-    @SuppressWarnings("ArrayRecordComponent") // It is only handed on.
     private record Checked(Written written, int lead, int[] families) {}
 
     private final Leads leads;
@@ -54,7 +53,8 @@ final class CheckReview {
     void add(Written written, List<Expr> checks, int lead) {
         filters.put(
                 written.term(),
-                new Checked(written, lead, checks.stream().mapToInt(Exprs::familyOf).toArray()));
+                new Checked(
+                        written, lead, checks.stream().mapToInt(Exprs::familyOf).toArray()));
         newCount++;
         int rows = Math.max(FEWEST_ROWS, MOST_UNREVIEWED / newCount);
         if (rows < rowsWanted - rowsSeen) {

@@ -69,12 +69,14 @@ final class Conditionals {
         Expr first = operands.get(0);
         return switch (choice.operator()) {
             case CASE -> either(first, operands.get(1), without(choice, 0, 2));
-            case COALESCE -> operands.size() == 1
-                    ? List.of(new Branch(Literals.TRUE, first))
-                    : List.of(
-                            new Branch(Filters.not(isNull(first)), first),
-                            new Branch(isNull(first), without(choice, 0, 1)));
-            case NULLIF -> either(test(Operator.EQUAL, first, operands.get(1)), new Expr.NullLiteral(choice.type()), first);
+            case COALESCE ->
+                operands.size() == 1
+                        ? List.of(new Branch(Literals.TRUE, first))
+                        : List.of(
+                                new Branch(Filters.not(isNull(first)), first),
+                                new Branch(isNull(first), without(choice, 0, 1)));
+            case NULLIF ->
+                either(test(Operator.EQUAL, first, operands.get(1)), new Expr.NullLiteral(choice.type()), first);
             default -> ofExtreme(choice);
         };
     }
@@ -88,7 +90,8 @@ final class Conditionals {
         Operator wins = Scalar.of(choice) == Scalar.GREATEST ? Operator.GREATER : Operator.LESS;
         return List.of(
                 new Branch(or(test(wins, first, rest), isNull(rest)), first),
-                new Branch(or(Filters.not(test(wins, first, rest)), and(isNull(first), Filters.not(isNull(rest)))), rest));
+                new Branch(
+                        or(Filters.not(test(wins, first, rest)), and(isNull(first), Filters.not(isNull(rest)))), rest));
     }
 
     private static List<Branch> either(Expr guard, Expr value, Expr otherwise) {
@@ -99,7 +102,9 @@ final class Conditionals {
     private static Expr without(Expr.Call choice, int from, int to) {
         List<Expr> operands = new ArrayList<>(choice.operands());
         operands.subList(from, to).clear();
-        return operands.size() == from + 1 ? operands.get(from) : new Expr.Call(choice.operator(), operands, choice.type());
+        return operands.size() == from + 1
+                ? operands.get(from)
+                : new Expr.Call(choice.operator(), operands, choice.type());
     }
 
     /** TRUE where the value is NULL. Of a condition, it asks about that condition's operands, since those are indexed. */
@@ -112,10 +117,15 @@ final class Conditionals {
             // Some operand is NULL, and none settles it.
             List<Expr> all = new ArrayList<>(List.of(anyNull(call.operands())));
             call.operands()
-                    .forEach(each -> all.add(or(call.operator() == Operator.AND ? each : Filters.not(each), isNull(each))));
-            return Exprs.sizeOf(call) > LARGEST_CONDITION / 16 ? test(Operator.IS_NULL, call) : Filters.connect(Operator.AND, all);
+                    .forEach(each ->
+                            all.add(or(call.operator() == Operator.AND ? each : Filters.not(each), isNull(each))));
+            return Exprs.sizeOf(call) > LARGEST_CONDITION / 16
+                    ? test(Operator.IS_NULL, call)
+                    : Filters.connect(Operator.AND, all);
         }
-        return Filters.isNullIfAnyOperandIs(call) && !Filters.mayFaultItself(call) ? anyNull(call.operands()) : test(Operator.IS_NULL, call);
+        return Filters.isNullIfAnyOperandIs(call) && !Filters.mayFaultItself(call)
+                ? anyNull(call.operands())
+                : test(Operator.IS_NULL, call);
     }
 
     private static Expr anyNull(List<Expr> values) {

@@ -44,7 +44,8 @@ final class Demand {
         }
         refused.forEach((int expression) -> {
             List<Written> filters = waiting.computeIfAbsent(expression, absent -> new ArrayList<>(1));
-            if (filters.size() < MOST_WAITING && filters.stream().noneMatch(earlier -> earlier.term().equals(filter.term()))) {
+            if (filters.size() < MOST_WAITING
+                    && filters.stream().noneMatch(earlier -> earlier.term().equals(filter.term()))) {
                 filters.add(filter);
             }
         });
@@ -57,5 +58,4 @@ final class Demand {
         granted.clear();
         return served;
     }
-
 }

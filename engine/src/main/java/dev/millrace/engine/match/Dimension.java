@@ -93,7 +93,9 @@ final class Dimension {
         boolean readsText =
                 Exprs.hasLeaf(source.value, leaf -> leaf instanceof Expr.Input && leaf.type() == ColumnType.VARCHAR);
         boolean isWorthRemembering = source.kind != Kind.FENCE || source.computed() instanceof Expr.Call;
-        textColumn = readsText && read.size() == 1 && isWorthRemembering ? read.iterator().nextInt() : NO_COLUMN;
+        textColumn = readsText && read.size() == 1 && isWorthRemembering
+                ? read.iterator().nextInt()
+                : NO_COLUMN;
         boolean narrow = type == ColumnType.INT && source.value instanceof Expr.Input;
         lowest = type == ColumnType.BOOLEAN ? 0 : narrow ? Integer.MIN_VALUE : Keys.LOWEST;
         highest = type == ColumnType.BOOLEAN ? 1 : narrow ? Integer.MAX_VALUE : Keys.HIGHEST;

@@ -195,7 +195,8 @@ final class Dimensions {
         }
         int variants = variantsByFamily.get(familyOf(source));
         boolean isBounded = Exprs.firstCall(source.computed(), call -> !Formulas.isSmooth(call)) == null;
-        if ((use == Use.OPERAND && Formulas.seesInto(value)) || (use == Use.SPARE && value.type() == ColumnType.BOOLEAN)) {
+        if ((use == Use.OPERAND && Formulas.seesInto(value))
+                || (use == Use.SPARE && value.type() == ColumnType.BOOLEAN)) {
             return false;
         } else if (use == Use.SPARE || (isBounded && (use != Use.KEY || variants > 0))) {
             // Interval arithmetic finds the bounds that its columns must have.
@@ -225,9 +226,11 @@ final class Dimensions {
 
     /** The name of a function is none. */
     static boolean hasLiterals(Expr value) {
-        return Exprs.firstCall(value, call -> call.operands().stream()
-                        .skip(call.operator() == Operator.FUNCTION ? 1 : 0)
-                        .anyMatch(Literals::isLiteral))
+        return Exprs.firstCall(
+                        value,
+                        call -> call.operands().stream()
+                                .skip(call.operator() == Operator.FUNCTION ? 1 : 0)
+                                .anyMatch(Literals::isLiteral))
                 != null;
     }
 

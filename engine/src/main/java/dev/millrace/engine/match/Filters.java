@@ -1,9 +1,7 @@
 package dev.millrace.engine.match;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
-import dev.millrace.engine.sharing.Exprs;
 import dev.millrace.engine.expression.Constants;
+import dev.millrace.engine.sharing.Exprs;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.ColumnVector;
 import dev.millrace.sql.plan.Expr;
@@ -11,7 +9,9 @@ import dev.millrace.sql.plan.Literals;
 import dev.millrace.sql.plan.Operator;
 import dev.millrace.sql.plan.Scalar;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Puts a filter in the form that is matched. It passes the same rows, and says which faults count: those that are met from left to
@@ -130,7 +130,8 @@ public final class Filters {
     }
 
     private static Expr withoutLiterals(Expr condition) {
-        if (!(condition instanceof Expr.Call call) || (call.operator() != Operator.AND && call.operator() != Operator.OR)) {
+        if (!(condition instanceof Expr.Call call)
+                || (call.operator() != Operator.AND && call.operator() != Operator.OR)) {
             return condition instanceof Expr.NullLiteral ? Literals.FALSE : condition;
         }
         Expr decisive = call.operator() == Operator.AND ? Literals.FALSE : Literals.TRUE;
@@ -173,7 +174,9 @@ public final class Filters {
             constant &= Literals.isLiteral(folded);
         }
         Expr folded = changed ? new Expr.Call(call.operator(), operands, call.type()) : call;
-        if (folding == Folding.NULLS_TOO && isNullIfAnyOperandIs(call) && operands.stream().anyMatch(Expr.NullLiteral.class::isInstance)) {
+        if (folding == Folding.NULLS_TOO
+                && isNullIfAnyOperandIs(call)
+                && operands.stream().anyMatch(Expr.NullLiteral.class::isInstance)) {
             return new Expr.NullLiteral(call.type());
         } else if (constant && isCheap(call)) {
             return literalOf(folded);

@@ -1,13 +1,13 @@
 package dev.millrace.engine.match;
 
-import java.util.Set;
-import dev.millrace.sql.plan.Scalar;
 import dev.millrace.records.ColumnType;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Operator;
+import dev.millrace.sql.plan.Scalar;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Writes conditions over dimensions, for {@link Intervals} to judge. An expression is a header, and then its operands or its own
@@ -123,8 +123,8 @@ final class Formulas {
     void write(Expr expr, boolean hasOtherWay, LongArrayList out) {
         int at = out.size();
         out.add(0);
-        Form form = writeBody(
-                expr, hasOtherWay || (expr.type() == ColumnType.BOOLEAN && implications.hasWayTo(expr)), out);
+        Form form =
+                writeBody(expr, hasOtherWay || (expr.type() == ColumnType.BOOLEAN && implications.hasWayTo(expr)), out);
         Operator operator = expr instanceof Expr.Call call ? call.operator() : Operator.AND;
         long function = form == Form.FUNCTION ? code(Scalar.of((Expr.Call) expr)) << 24 : 0;
         out.set(at, header(out.size() - at, expr.type(), operator, form) | function);
@@ -246,7 +246,9 @@ final class Formulas {
 
     private static int nextHeader(long[] formula, int at) {
         Form form = form(formula[at]);
-        return form == Form.CALL || form == Form.FUNCTION || form == Form.SQUARE || form == Form.OPAQUE ? at + 1 : next(formula, at);
+        return form == Form.CALL || form == Form.FUNCTION || form == Form.SQUARE || form == Form.OPAQUE
+                ? at + 1
+                : next(formula, at);
     }
 
     private static int dimensionAt(long[] formula, int at) {

@@ -10,8 +10,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Tells the rows in which an expression may fault without evaluating it: they have a long text, or a time far from today. */
 final class Hazards {
-    private static final long FIRST_SAFE_TIME = Instant.parse("1971-01-01T00:00:00Z").toEpochMilli();
-    private static final long LAST_SAFE_TIME = Instant.parse("9000-01-01T00:00:00Z").toEpochMilli();
+    private static final long FIRST_SAFE_TIME =
+            Instant.parse("1971-01-01T00:00:00Z").toEpochMilli();
+    private static final long LAST_SAFE_TIME =
+            Instant.parse("9000-01-01T00:00:00Z").toEpochMilli();
 
     private final Dimensions dimensions;
     private final Set<Dimension> found = new LinkedHashSet<>();
@@ -38,11 +40,11 @@ final class Hazards {
         boolean isKnown = safeLength != SafeLengths.NONE;
         for (int at = 0; isKnown && at < call.operands().size(); at++) {
             Expr operand = call.operands().get(at);
-            isKnown = safeLength != SafeLengths.ANY && SafeLengths.mayBeLong(operand)
-                    ? add(dimensions.acquireFence(operand, 0, safeLength))
-                    : !Filters.mayFault(operand)
-                            || addFor((Expr.Call) operand)
-                            || (!Formulas.seesInto(operand) && add(dimensions.acquire(operand, Dimensions.Use.BOUNDED)));
+            if (safeLength != SafeLengths.ANY && SafeLengths.mayBeLong(operand)) {
+                isKnown = add(dimensions.acquireFence(operand, 0, safeLength));
+            } else if (Filters.mayFault(operand) && !addFor((Expr.Call) operand)) {
+                isKnown = !Formulas.seesInto(operand) && add(dimensions.acquire(operand, Dimensions.Use.BOUNDED));
+            }
         }
         return isKnown;
     }

@@ -1,12 +1,12 @@
 package dev.millrace.engine.match;
 
 import dev.millrace.sql.plan.Expr;
-import java.util.function.Function;
-import java.util.ArrayList;
 import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
 import it.unimi.dsi.fastutil.ints.IntSortedSet;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 
 /**
  * Gives a term the box that its arithmetic implies, such as the square around a circle. Each bound is guessed, and then proved by

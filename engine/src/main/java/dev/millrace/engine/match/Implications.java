@@ -35,7 +35,9 @@ final class Implications {
     /** Null if there is nothing. The condition is neither AND nor OR. */
     @Nullable
     Implied of(Expr condition) {
-        return spareSize < 0 ? null : known.computeIfAbsent(condition, this::find).orElse(null);
+        return spareSize < 0
+                ? null
+                : known.computeIfAbsent(condition, this::find).orElse(null);
     }
 
     /** As {@link #of}, for one that will be planned. */

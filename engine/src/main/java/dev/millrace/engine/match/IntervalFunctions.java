@@ -44,8 +44,9 @@ final class IntervalFunctions {
             case TANH -> monotonic(x, StrictMath::tanh);
             case ASIN -> x.low >= -1 && x.high <= 1 && monotonic(x, StrictMath::asin);
             case ACOS -> x.low >= -1 && x.high <= 1 && monotonic(x, StrictMath::acos);
-            case COSH -> set(x, x.mayBe(0) ? 0 : Math.min(Math.abs(x.low), Math.abs(x.high)), x.magnitude())
-                    && monotonic(x, StrictMath::cosh);
+            case COSH ->
+                set(x, x.mayBe(0) ? 0 : Math.min(Math.abs(x.low), Math.abs(x.high)), x.magnitude())
+                        && monotonic(x, StrictMath::cosh);
             case SIGN -> set(x, Math.signum(x.low), Math.signum(x.high));
             case TRUNC -> truncate(x, second);
             case SIN -> wave(x, Math.PI / 2, StrictMath::sin);
@@ -155,7 +156,8 @@ final class IntervalFunctions {
         double least = Math.scalb(1.0, (int) (left ? places.low : -places.high));
         double most = Math.scalb(1.0, (int) (left ? places.high : -places.low));
         x.span(x.low * least, x.low * most, x.high * least, x.high * most);
-        return left && x.magnitude() >= EXACT_IN_A_DOUBLE
+        boolean mayWrap = left && x.magnitude() >= EXACT_IN_A_DOUBLE;
+        return mayWrap
                 ? setIntegers(x, Long.MIN_VALUE, (double) Long.MAX_VALUE)
                 : setIntegers(x, Math.floor(x.low), Math.floor(x.high));
     }

@@ -1,7 +1,7 @@
 package dev.millrace.engine.match;
 
-import dev.millrace.sql.plan.Scalar;
 import dev.millrace.sql.plan.Operator;
+import dev.millrace.sql.plan.Scalar;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.List;
@@ -77,7 +77,9 @@ final class Intervals {
             case MEMBER -> member(at + 1, forAll, result);
             case UNKNOWN -> result.setAnything(Formulas.type(header));
             case OPAQUE -> {
-                for (int hazard = at + 1; hazard < Formulas.next(formula, at); hazard = Formulas.next(formula, hazard)) {
+                for (int hazard = at + 1;
+                        hazard < Formulas.next(formula, at);
+                        hazard = Formulas.next(formula, hazard)) {
                     evaluate(hazard, depth, false);
                 }
                 result.setAnything(Formulas.type(header));

@@ -34,7 +34,6 @@ final class Leads {
      * @param lead the hash of the condition
      * @param hashes of all the conditions that could have led, to {@link #release} later
      */
-    @SuppressWarnings("ArrayRecordComponent") // It is only handed on.
     record Choice(List<Expr> checks, int lead, int[] hashes) {
         static final Choice NO_CHECKS = new Choice(List.of(), 0, new int[0]);
     }

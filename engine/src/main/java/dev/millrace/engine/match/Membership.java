@@ -58,9 +58,9 @@ record Membership(Dimension dimension, long[] keys) {
         return keys == null || dimension == null ? null : new Membership(dimension, keys);
     }
 
-    private static @Nullable Membership ofTexts(Expr value, Dimensions.Use use, List<Expr> literals, Dimensions dimensions) {
-        Dimension dimension =
-                literals.get(0) instanceof Expr.TextLiteral ? dimensions.acquire(value, use) : null;
+    private static @Nullable Membership ofTexts(
+            Expr value, Dimensions.Use use, List<Expr> literals, Dimensions dimensions) {
+        Dimension dimension = literals.get(0) instanceof Expr.TextLiteral ? dimensions.acquire(value, use) : null;
         if (dimension == null) {
             return null;
         }

@@ -1,21 +1,20 @@
 package dev.millrace.engine.match;
 
-import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.Arrays;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import dev.millrace.records.ColumnBatch;
 import dev.millrace.sql.plan.Expr;
-import dev.millrace.sql.plan.Operator;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /** The filters of many folds over one stream. Matching costs what matches, and little for the filters that do not. */
 public final class PredicateIndex {
@@ -197,7 +196,8 @@ public final class PredicateIndex {
                 terms.setResidual(
                         id,
                         chains.computeIfAbsent(
-                                plan.residualOf(draft), (List<Expr> left) -> residuals.acquire(left, terms.targets[id])));
+                                plan.residualOf(draft),
+                                (List<Expr> left) -> residuals.acquire(left, terms.targets[id])));
             }
             inserter.insert(id);
         }

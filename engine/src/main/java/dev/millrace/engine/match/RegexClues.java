@@ -73,7 +73,11 @@ record RegexClues(List<Set<Word>> sets, boolean isExact) {
                 .toList();
         long telling =
                 sets.stream().filter(words -> worthOf(words) >= LEAST_TELLING).count();
-        return new RegexClues(sets.stream().limit(telling > 0 ? Math.min(telling, MOST_SETS) : 1).toList(), false);
+        return new RegexClues(
+                sets.stream()
+                        .limit(telling > 0 ? Math.min(telling, MOST_SETS) : 1)
+                        .toList(),
+                false);
     }
 
     /** A match may be anywhere, so {@code .*} at either end says nothing, with its anchor or without. */
@@ -182,7 +186,8 @@ record RegexClues(List<Set<Word>> sets, boolean isExact) {
     }
 
     private static @Nullable Set<Word> product(Set<Word> firsts, @Nullable Set<Word> seconds) {
-        if (seconds == null || (firsts.size() > 1 && seconds.size() > 1 && firsts.size() * seconds.size() > MOST_WORDS)) {
+        if (seconds == null
+                || (firsts.size() > 1 && seconds.size() > 1 && firsts.size() * seconds.size() > MOST_WORDS)) {
             return null;
         }
         Set<Word> words = new LinkedHashSet<>();

@@ -1,19 +1,19 @@
 package dev.millrace.engine.match;
 
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.util.HashMap;
-import java.util.Map;
 import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.ColumnVector;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Operator;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.objects.ObjectArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Conditions that differ only in their constants, as one expression. The constants become columns, so the pairs of
@@ -50,7 +50,7 @@ public final class Residual {
     private final Map<String, String> recentTexts = new HashMap<>(0);
     private int useLimit;
 
-    /** @param wordCount its constants, and any {@linkplain #noteOf notes} */
+    /** A use has so many words: its constants, and then any {@linkplain #noteOf notes}. */
     public Residual(int id, Shape shape, int wordCount) {
         this.id = id;
         this.shape = shape;

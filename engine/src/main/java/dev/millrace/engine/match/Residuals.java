@@ -1,9 +1,9 @@
 package dev.millrace.engine.match;
 
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import dev.millrace.engine.sharing.Exprs;
-import dev.millrace.sql.plan.Operator;
 import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.Operator;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,7 +1,7 @@
 package dev.millrace.engine.match;
 
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import org.jspecify.annotations.Nullable;
 
 /** A filter as it stands in a {@link PredicateIndex}: its terms in the tree, or else its place in a route. */

@@ -1,7 +1,5 @@
 package dev.millrace.engine.match;
 
-import java.util.HashSet;
-import java.util.Set;
 import dev.millrace.engine.sharing.Exprs;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Literals;
@@ -9,7 +7,9 @@ import dev.millrace.sql.plan.Operator;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Plans a {@linkplain Filters normalised} filter as terms. Their total size stays within a few times the filter's own. */
 final class TermPlanner {

@@ -113,7 +113,9 @@ final class TextClues {
         }
         RegexOutline outline = RegexOutline.of(sought, ((Expr.TextLiteral) given.get(2)).value());
         RegexClues clues = RegexClues.of(outline);
-        Expr text = outline.ignoresCase() ? new Expr.Call(Operator.LOWER, given.subList(0, 1), ColumnType.VARCHAR) : given.get(0);
+        Expr text = outline.ignoresCase()
+                ? new Expr.Call(Operator.LOWER, given.subList(0, 1), ColumnType.VARCHAR)
+                : given.get(0);
         List<Expr> sets = clues.sets().stream()
                 .map(words -> Filters.connect(
                         Operator.OR,
@@ -143,7 +145,9 @@ final class TextClues {
         };
         List<Expr> any = new ArrayList<>();
         for (Expr candidate : test.operands().subList(1, test.operands().size())) {
-            if (!cuts || !(candidate instanceof Expr.TextLiteral text) || text.value().isEmpty()) {
+            if (!cuts
+                    || !(candidate instanceof Expr.TextLiteral text)
+                    || text.value().isEmpty()) {
                 return null;
             }
             any.add(like(given.get(0), starts, text.value(), ends));

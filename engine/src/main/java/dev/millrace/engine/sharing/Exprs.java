@@ -1,12 +1,12 @@
 package dev.millrace.engine.sharing;
 
-import org.jspecify.annotations.Nullable;
-import dev.millrace.sql.plan.Scalar;
 import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.Scalar;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Collection;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Walks over expressions. */
 public final class Exprs {

@@ -79,7 +79,8 @@ final class KeyedState extends PaneState {
         Projection projection = Objects.requireNonNull(query.projection);
         Rollup rollup = projection.rollup;
         long start = readsFrom(query);
-        Rollup.Rolled known = rollup == null || scheduledCount == 1 ? null : commons.rolled.get(new Span(this, start, query.nextEnd));
+        Rollup.Rolled known =
+                rollup == null || scheduledCount == 1 ? null : commons.rolled.get(new Span(this, start, query.nextEnd));
         if (rollup != null && known != null) {
             return commons.writer.begin(query, known.coarse().size())
                     && commons.writer.write(query, rollup.of(known, projection.groupRows.layout));
@@ -106,7 +107,8 @@ final class KeyedState extends PaneState {
     /** The fold's other queries are spared the work. */
     private Rollup.Rolled rollUp(Rollup rollup, StandingQuery query, WindowGroups window, int @Nullable [] order) {
         Projection projection = Objects.requireNonNull(query.projection);
-        Rollup.Rolled rolled = rollup.of(window, order, projection.groupRows.layout, query, projection.rowsInBlock(window));
+        Rollup.Rolled rolled =
+                rollup.of(window, order, projection.groupRows.layout, query, projection.rowsInBlock(window));
         if (scheduledCount > 1) {
             if (!commons.rolled.isEmpty() && commons.rolled.keySet().iterator().next().end != query.nextEnd) {
                 commons.rolled.clear();

@@ -1,7 +1,5 @@
 package dev.millrace.engine.window;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
 import dev.millrace.engine.group.BodyMerger;
 import dev.millrace.engine.group.Grids;
 import dev.millrace.engine.group.GroupScratch;
@@ -9,7 +7,9 @@ import dev.millrace.engine.group.SharedPanes;
 import dev.millrace.engine.time.WindowGrid;
 import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Set;
 
 /** What all the windowed folds of one shard share. */

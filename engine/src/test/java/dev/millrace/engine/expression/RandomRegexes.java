@@ -5,8 +5,34 @@ import java.util.Random;
 /** Regular expressions over a few letters, with every kind of part. None has a lazy quantifier, so any function takes them. */
 public final class RandomRegexes {
     private static final String[] ATOMS = {
-        "a", "a", "a", "b", "b", "ab", "/", "B", "plant/north/", "é", ".", "\\.", "\\w", "\\W", "\\d", "\\s", "[ab]", "[^a]",
-        "[a-c]", "[/B]", "[[:upper:]]", "[\\w/]", "%", "_", "\\\\", "(?:a{01})", "]", "\uD83D\uDE00"
+        "a",
+        "a",
+        "a",
+        "b",
+        "b",
+        "ab",
+        "/",
+        "B",
+        "plant/north/",
+        "é",
+        ".",
+        "\\.",
+        "\\w",
+        "\\W",
+        "\\d",
+        "\\s",
+        "[ab]",
+        "[^a]",
+        "[a-c]",
+        "[/B]",
+        "[[:upper:]]",
+        "[\\w/]",
+        "%",
+        "_",
+        "\\\\",
+        "(?:a{01})",
+        "]",
+        "\uD83D\uDE00"
     };
     private static final String[] ANCHORS = {"^", "$", "\\y", "\\Y", "\\A", "\\Z"};
     private static final String[] QUANTIFIERS = {"*", "+", "?", "?", "{2}", "{0}", "{1,2}", "{0,3}", "{2,}"};
@@ -27,7 +53,9 @@ public final class RandomRegexes {
                 pattern.append(pick(random, ANCHORS));
             } else {
                 pattern.append(
-                        kind < 4 && depth > 0 ? pick(random, "(", "(?:") + choice(random, depth - 1) + ")" : pick(random, ATOMS));
+                        kind < 4 && depth > 0
+                                ? pick(random, "(", "(?:") + choice(random, depth - 1) + ")"
+                                : pick(random, ATOMS));
                 pattern.append(random.nextInt(5) == 0 ? pick(random, QUANTIFIERS) : "");
             }
         }

@@ -12,7 +12,9 @@ import org.junit.jupiter.api.Test;
 
 class RegexScannerTest {
     private static final int PATTERNS = 4000 * Integer.getInteger("fuzz.times", 1);
-    private static final String[] LETTERS = {"a", "a", "a", "b", "b", "/", "B", "A", " ", "1", ".", "\n", "\0", "{01}", "]"};
+    private static final String[] LETTERS = {
+        "a", "a", "a", "b", "b", "/", "B", "A", " ", "1", ".", "\n", "\0", "{01}", "]"
+    };
 
     private final Arguments payer = new Arguments(new ColumnVector[0]);
 
@@ -71,7 +73,6 @@ class RegexScannerTest {
                 .isEqualTo(RegexScanner.UNSURE);
     }
 
-    @SuppressWarnings("ArrayRecordComponent") // It is a counter.
     private record Counted(String text, long[] reads) implements CharSequence {
         @Override
         public char charAt(int index) {

@@ -1,6 +1,5 @@
 package dev.millrace.engine.match;
 
-import dev.millrace.records.wire.Bytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.engine.expression.Effort;
@@ -11,6 +10,7 @@ import dev.millrace.records.Invariants;
 import dev.millrace.records.encoding.RowsReader;
 import dev.millrace.records.encoding.RowsWriter;
 import dev.millrace.records.encoding.TextPool;
+import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.Expr;
 import java.util.Arrays;
 import java.util.BitSet;

@@ -1,9 +1,9 @@
 package dev.millrace.engine.match;
 
-import dev.millrace.engine.cliffs.Readings;
-import dev.millrace.engine.cliffs.Rule;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.engine.cliffs.Readings;
+import dev.millrace.engine.cliffs.Rule;
 import dev.millrace.records.ColumnBatch;
 import dev.millrace.sql.plan.Expr;
 import it.unimi.dsi.fastutil.HashCommon;

@@ -89,7 +89,8 @@ final class RandomFilters {
                 case '^' -> filter.append(last);
                 case '@' -> filter.append('\'').append(text()).append('\'');
                 case '$' -> filter.append('\'').append(pattern()).append('\'');
-                case '`' -> filter.append('\'').append(RandomRegexes.draw(random)).append('\'');
+                case '`' ->
+                    filter.append('\'').append(RandomRegexes.draw(random)).append('\'');
                 default -> filter.append(next);
             }
         }
@@ -175,62 +176,73 @@ final class RandomFilters {
 
     private String spelling() {
         return switch (random.nextInt(8)) {
-            case 0, 1 -> pick(
-                            "REGEXP_LIKE(TEXT, `)",
-                            "REGEXP_LIKE(TEXT, `)",
-                            "REGEXP_LIKE(TEXT, `, 'i')",
-                            "REGEXP_COUNT(TEXT, `) COMPARED " + pick("0", "1", "#"),
-                            "REGEXP_SUBSTR(TEXT, `) " + pick("IS NOT NULL", "IS NULL", "= @"),
-                            "REGEXP_REPLACE(t, `, @" + pick(")", ", 'g')") + " COMPARED " + pick("t", "@"))
-                    .replace("TEXT", madeText())
-                    .replace("COMPARED", comparison());
-            case 2, 3 -> pick(
-                            "STARTS_WITH(TEXT, @)",
-                            "STRPOS(TEXT, @) COMPARED " + pick("0", "0", "1", "#"),
-                            "REPLACE(t, @, @) COMPARED t",
-                            "SPLIT_PART(TEXT, @, " + pick("1", "2", "-1", "-2", "#") + ") COMPARED ''",
-                            "TEXT " + pick("LIKE $", "ILIKE $", "= @", "= @ || @", "IN (@, @)", "BETWEEN @ AND @"),
-                            "TEXT IS DISTINCT FROM @",
-                            "LENGTH(TEXT) - # COMPARED k")
-                    .replace("TEXT", madeText())
-                    .replace("COMPARED", comparison());
-            case 4, 5 -> pick(
-                            "ONE IS " + pick("TRUE", "FALSE", "NOT TRUE", "NOT FALSE", "UNKNOWN"),
-                            "COALESCE(ONE, OTHER)",
-                            "ONE = OTHER",
-                            "CAST(ONE AS INT) + CAST(OTHER AS INT) COMPARED 1",
-                            "CASE WHEN ONE THEN " + pick("1", "x", "n / m") + " WHEN OTHER THEN 2 END COMPARED 1",
-                            "CASE WHEN ONE THEN OTHER ELSE " + pick("f", "TRUE", "NULL") + " END",
-                            "CASE WHEN ONE THEN @ ELSE t END COMPARED @",
-                            "NULLIF(" + pick("k, #", "t, @", "x, y", "n / m, #") + ") IS NULL")
-                    .replace("COMPARED", comparison())
-                    .replace("ONE", "(" + condition(random.nextInt(4) / 3) + ")")
-                    .replace("OTHER", "(" + condition(0) + ")");
-            default -> function(random.nextInt(4) == 0 ? function(real(0)) : real(random.nextInt(2)))
-                    + comparison()
-                    + pick("~", "~ / 10", "y");
+            case 0, 1 ->
+                pick(
+                                "REGEXP_LIKE(TEXT, `)",
+                                "REGEXP_LIKE(TEXT, `)",
+                                "REGEXP_LIKE(TEXT, `, 'i')",
+                                "REGEXP_COUNT(TEXT, `) COMPARED " + pick("0", "1", "#"),
+                                "REGEXP_SUBSTR(TEXT, `) " + pick("IS NOT NULL", "IS NULL", "= @"),
+                                "REGEXP_REPLACE(t, `, @" + pick(")", ", 'g')") + " COMPARED " + pick("t", "@"))
+                        .replace("TEXT", madeText())
+                        .replace("COMPARED", comparison());
+            case 2, 3 ->
+                pick(
+                                "STARTS_WITH(TEXT, @)",
+                                "STRPOS(TEXT, @) COMPARED " + pick("0", "0", "1", "#"),
+                                "REPLACE(t, @, @) COMPARED t",
+                                "SPLIT_PART(TEXT, @, " + pick("1", "2", "-1", "-2", "#") + ") COMPARED ''",
+                                "TEXT " + pick("LIKE $", "ILIKE $", "= @", "= @ || @", "IN (@, @)", "BETWEEN @ AND @"),
+                                "TEXT IS DISTINCT FROM @",
+                                "LENGTH(TEXT) - # COMPARED k")
+                        .replace("TEXT", madeText())
+                        .replace("COMPARED", comparison());
+            case 4, 5 ->
+                pick(
+                                "ONE IS " + pick("TRUE", "FALSE", "NOT TRUE", "NOT FALSE", "UNKNOWN"),
+                                "COALESCE(ONE, OTHER)",
+                                "ONE = OTHER",
+                                "CAST(ONE AS INT) + CAST(OTHER AS INT) COMPARED 1",
+                                "CASE WHEN ONE THEN " + pick("1", "x", "n / m") + " WHEN OTHER THEN 2 END COMPARED 1",
+                                "CASE WHEN ONE THEN OTHER ELSE " + pick("f", "TRUE", "NULL") + " END",
+                                "CASE WHEN ONE THEN @ ELSE t END COMPARED @",
+                                "NULLIF(" + pick("k, #", "t, @", "x, y", "n / m, #") + ") IS NULL")
+                        .replace("COMPARED", comparison())
+                        .replace("ONE", "(" + condition(random.nextInt(4) / 3) + ")")
+                        .replace("OTHER", "(" + condition(0) + ")");
+            default ->
+                function(random.nextInt(4) == 0 ? function(real(0)) : real(random.nextInt(2)))
+                        + comparison()
+                        + pick("~", "~ / 10", "y");
         };
     }
 
     private String function(String value) {
         String whole = "CAST(" + value + " AS BIGINT)";
         return switch (random.nextInt(5)) {
-            case 0, 1 -> pick("LN", "LOG10", "EXP", "CBRT", "SIGN", "TRUNC", "SIN", "COS", "TAN", "COT", "ASIN", "ACOS", "ATAN", "SINH", "COSH", "TANH")
-                    + "(" + value + pick(" - ~)", " * ~)", " / 9 - ~)");
-            case 2 -> pick("GREATEST", "LEAST", "ATAN2", "LOG")
-                    + pick("(" + value + ", ~)", "(~, " + value + ")", "(" + value + " - ~, y)");
-            case 3 -> pick(
-                    "(" + pick(whole, "n", "n - #") + pick(" & ", " | ", " << ", " >> ") + pick("#", "m", "3") + ")",
-                    "GREATEST(" + value + ", y, ~)",
-                    "TRUNC(" + value + " - ~, " + pick("1", "-1", "k") + ")");
-            default -> "CAST("
-                    + pick(
-                            "DATE_TRUNC('" + pick("second", "week", "year") + "', CAST(n * # AS TIMESTAMP))",
-                            "EXTRACT(DOW FROM CAST(n AS TIMESTAMP) AT TIME ZONE 'Europe/Paris')",
-                            "TO_TIMESTAMP(" + value + " + ~)",
-                            "DATE_BIN(INTERVAL '7 ms', CAST(n - # AS TIMESTAMP), CAST(m AS TIMESTAMP))",
-                            "CAST(n - # AS TIMESTAMP) + INTERVAL '" + random.nextInt(-30, 30) + " months'")
-                    + " AS BIGINT)";
+            case 0, 1 ->
+                pick(
+                                "LN", "LOG10", "EXP", "CBRT", "SIGN", "TRUNC", "SIN", "COS", "TAN", "COT", "ASIN",
+                                "ACOS", "ATAN", "SINH", "COSH", "TANH")
+                        + "(" + value + pick(" - ~)", " * ~)", " / 9 - ~)");
+            case 2 ->
+                pick("GREATEST", "LEAST", "ATAN2", "LOG")
+                        + pick("(" + value + ", ~)", "(~, " + value + ")", "(" + value + " - ~, y)");
+            case 3 ->
+                pick(
+                        "(" + pick(whole, "n", "n - #") + pick(" & ", " | ", " << ", " >> ") + pick("#", "m", "3")
+                                + ")",
+                        "GREATEST(" + value + ", y, ~)",
+                        "TRUNC(" + value + " - ~, " + pick("1", "-1", "k") + ")");
+            default ->
+                "CAST("
+                        + pick(
+                                "DATE_TRUNC('" + pick("second", "week", "year") + "', CAST(n * # AS TIMESTAMP))",
+                                "EXTRACT(DOW FROM CAST(n AS TIMESTAMP) AT TIME ZONE 'Europe/Paris')",
+                                "TO_TIMESTAMP(" + value + " + ~)",
+                                "DATE_BIN(INTERVAL '7 ms', CAST(n - # AS TIMESTAMP), CAST(m AS TIMESTAMP))",
+                                "CAST(n - # AS TIMESTAMP) + INTERVAL '" + random.nextInt(-30, 30) + " months'")
+                        + " AS BIGINT)";
         };
     }
 
@@ -256,7 +268,9 @@ final class RandomFilters {
 
     /** A few are long enough for some functions to fault. */
     private String anyText() {
-        return random.nextInt(500) > 0 ? text() : "/ab".repeat(new int[] {45, 45, 200, 200, 700, 11_000}[random.nextInt(6)]) + text();
+        return random.nextInt(500) > 0
+                ? text()
+                : "/ab".repeat(new int[] {45, 45, 200, 200, 700, 11_000}[random.nextInt(6)]) + text();
     }
 
     private String number(int depth) {

@@ -10,8 +10,7 @@ final class RegexReader {
     private static final Pattern LONG_ATOM = Pattern.compile("(?s)\\[(?:\\[:\\w+:]|[^]])*+]|\\\\x\\{\\w+}|\\\\.");
 
     /** To RE2, a bound with a leading zero is plain text. */
-    private static final Pattern QUANTIFIER =
-            Pattern.compile("(?:([*+?])|\\{(0|[1-9]\\d*)(,(0|[1-9]\\d*)?)?})(\\?)?");
+    private static final Pattern QUANTIFIER = Pattern.compile("(?:([*+?])|\\{(0|[1-9]\\d*)(,(0|[1-9]\\d*)?)?})(\\?)?");
 
     private final String source;
     private int at;

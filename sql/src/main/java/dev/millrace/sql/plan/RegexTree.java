@@ -30,17 +30,18 @@ public sealed interface RegexTree
     /** Any of its branches, of which there is at least one. A branch is parts in a row. */
     record Choice(List<List<RegexTree>> branches) implements RegexTree {}
 
-    /** @param number from 1, or 0 if it does not capture */
+    /** Its number counts from 1, and is 0 if it does not capture. */
     record Group(Choice inside, int number) implements RegexTree {}
 
-    /** @param most may be {@link #ENDLESS} */
+    /** The most rounds may be {@link #ENDLESS}. */
     record Repeat(RegexTree part, int least, int most, boolean isLazy) implements RegexTree {}
 
     /** The fewest code points in a match. */
     static int shortest(RegexTree tree) {
         if (tree instanceof Choice choice) {
             return choice.branches.stream()
-                    .mapToInt(branch -> branch.stream().mapToInt(RegexTree::shortest).sum())
+                    .mapToInt(branch ->
+                            branch.stream().mapToInt(RegexTree::shortest).sum())
                     .min()
                     .orElseThrow();
         } else if (tree instanceof Repeat repeat) {
