@@ -38,6 +38,6 @@ public final class NodeMain {
     }
 
     public static long warmUpMs() {
-        return Math.max(0, Long.getLong(WARM_UP_MS, WarmUp.USUAL_WAIT_MS));
+        return Math.max(0, Long.getLong(WARM_UP_MS, WarmUp.usualWaitMs()));
     }
 }

@@ -16,12 +16,18 @@ import org.slf4j.LoggerFactory;
  * It gives way to real work. See journal/warm-up.md.
  */
 final class WarmUp {
-    static final long USUAL_WAIT_MS = 25_000;
-
     /** The fewest that copy, vote and pass requests on. */
     static final int NODES = 3;
 
     private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
+
+    private static final long USUAL_WAIT_MS = 25_000;
+
+    /**
+     * The throwaway nodes fill one core, which leaves the optimising compiler nothing. So there the drill goes on for this part of the wait
+     * without them, since the engine gains three times as much from that compiler as the rest does.
+     */
+    private static final double DRILL_PART_ON_ONE_CORE = 0.3;
 
     /** In cold code, three nodes on a core or two miss every timer, and do little but hold elections. So one node has these first. */
     private static final int REQUESTS_ALONE = 3000;
@@ -47,15 +53,27 @@ final class WarmUp {
         this.warm = warm;
     }
 
+    static long usualWaitMs() {
+        return Math.round(USUAL_WAIT_MS / (1 - drillPart()));
+    }
+
+    private static double drillPart() {
+        return Runtime.getRuntime().availableProcessors() == 1 ? DRILL_PART_ON_ONE_CORE : 0;
+    }
+
     void run(NodeConfig config, long waitMs) {
         long endNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(waitMs - waitMs / CLEARING_PART);
+        long loadEndNanos = endNanos - TimeUnit.MILLISECONDS.toNanos(Math.round(waitMs * drillPart()));
         var unused = warm.completeOnTimeout(null, waitMs, TimeUnit.MILLISECONDS);
         optimiser.begin();
         Machine.makeRoomForSockets();
         CompletableFuture<Void> drill = QuietThreads.start(this::drillEngine);
         CompilerWatch compiler = CompilerWatch.ofThisProcess();
-        Optional<Throwable> failure = load(1, config, endNanos, sent -> sent < REQUESTS_ALONE)
-                .or(() -> load(NODES, config, endNanos, sent -> compiler.isBusy() || sent < LEAST_REQUESTS));
+        Optional<Throwable> failure = load(1, config, loadEndNanos, sent -> sent < REQUESTS_ALONE)
+                .or(() -> load(NODES, config, loadEndNanos, sent -> compiler.isBusy() || sent < LEAST_REQUESTS));
+        while (endNanos - System.nanoTime() > 0 && compiler.isBusy()) {
+            Machine.pause();
+        }
         isOver = true;
         failure.or(() -> drill.handle((done, thrown) -> Optional.ofNullable(thrown))
                         .join())
