@@ -49,6 +49,7 @@ Each file records one design decision: the problem, what was tried and measured,
 - [figures-0.2.0](figures-0.2.0.md): The runs behind release 0.2.0's figures
 - [figures-0.5.0](figures-0.5.0.md): What the fixes of 0.5.0 cost
 - [file-faults](file-faults.md): Files and values that were misread
+- [fixed-costs](fixed-costs.md): What is left of a node's fixed cost
 - [flat-index](flat-index.md): A flat index, built as filters come
 - [flat-windows](flat-windows.md): Sliding many small folds as vectors
 - [folding-by-aggregate](folding-by-aggregate.md): Folding by aggregate
@@ -162,6 +163,7 @@ Each file records one design decision: the problem, what was tried and measured,
 - [vote-gate](vote-gate.md): The vote gate, seats and founding
 - [warm-up](warm-up.md): A node that says it is ready is warm
 - [warm-up-of-small-nodes](warm-up-of-small-nodes.md): A warm-up that one core can finish
+- [witness-in-place](witness-in-place.md): Lengthening the witness in place
 - [weak-marks](weak-marks.md): Marks of two strengths
 - [whole-second-burst](whole-second-burst.md): The wait at each second, and what makes it worse on busy cores
 - [whole-storm](whole-storm.md): The whole storm, against release 0.1.0
