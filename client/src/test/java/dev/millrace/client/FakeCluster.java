@@ -28,6 +28,10 @@ final class FakeCluster implements AutoCloseable {
         return request;
     }
 
+    boolean hasRequest() {
+        return !requests.isEmpty();
+    }
+
     /** Acknowledges the first request with this number. Earlier numbers are late copies, which a slow machine can cause. */
     Received ack(long sequence) throws InterruptedException, IOException {
         Received request = next();

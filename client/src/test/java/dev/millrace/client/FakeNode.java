@@ -11,6 +11,7 @@ import java.net.URI;
 import java.net.URISyntaxException;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** A node on loopback that a test answers by hand, one request at a time. Only its readiness and its stream's columns are automatic. */
 final class FakeNode implements AutoCloseable {
@@ -19,6 +20,7 @@ final class FakeNode implements AutoCloseable {
 
     private final HttpServer server;
     private final BlockingQueue<Received> requests;
+    private final AtomicInteger probes = new AtomicInteger();
     private volatile boolean answersProbes = true;
     private volatile String stream =
             "{'name':'s','columns':[{'name':'id','type':'INT'},{'name':'site','type':'VARCHAR'}]}";
@@ -42,6 +44,7 @@ final class FakeNode implements AutoCloseable {
         if (!describes && !request.path().equals("/v1/ready")) {
             requests.add(request);
         } else if (answersProbes) {
+            probes.addAndGet(describes ? 0 : 1);
             request.reply(200, describes ? stream : "{}");
         }
     }
@@ -57,6 +60,10 @@ final class FakeNode implements AutoCloseable {
 
     void describeStreamAs(String json) {
         stream = json;
+    }
+
+    int probesAnswered() {
+        return probes.get();
     }
 
     void answerProbes(boolean answer) {

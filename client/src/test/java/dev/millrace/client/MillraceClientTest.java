@@ -31,6 +31,28 @@ class MillraceClientTest {
         }
     }
 
+    /** If this machine stalls, a probe does go unanswered. So it tries until it sees the client wait. */
+    @Test
+    void longStatementsGoToASecondNodeOnlyOnceTheFirstIsSilent() throws Exception {
+        for (boolean hasWaited = false; !hasWaited; ) {
+            try (FakeCluster cluster = new FakeCluster(2)) {
+                CompletableFuture<List<StatementResult>> results =
+                        CompletableFuture.supplyAsync(() -> cluster.client.sql("DROP QUERY q;".repeat(10_000)));
+                FakeNode compiling = cluster.next().node();
+                while (!cluster.hasRequest() && compiling.probesAnswered() < 5) {
+                    Thread.sleep(5);
+                }
+                hasWaited = !cluster.hasRequest();
+
+                compiling.answerProbes(false);
+                Received copy = cluster.next();
+                assertThat(copy.node()).isNotSameAs(compiling);
+                copy.reply(200, "{'results':[]}");
+                assertThat(results.get()).isEmpty();
+            }
+        }
+    }
+
     @Test
     void eachTryOfAConsentSaysWhenItWasSentByTheNodesClock() throws Exception {
         try (FakeCluster cluster = new FakeCluster(1)) {

@@ -38,6 +38,11 @@ final class Call {
     /** Checking and copying a body takes about this part of its allowance. */
     private static final int ALLOWANCES_IN_A_RACE = 4;
 
+    /** Statements that are allowed so long would keep a second node compiling well after the first had answered. */
+    private static final long LONG_STATEMENTS_MS = 100;
+
+    private static final long WATCH_GAP_MS = 200;
+
     private final Route route;
     private final Dispatcher dispatcher;
     private final Request request;
@@ -64,6 +69,9 @@ final class Call {
     /** The further home that it was dealt to. */
     private @Nullable Node stripe;
 
+    /** While true, it gets no copy, and its node is only probed. */
+    private boolean isWatched;
+
     private boolean awaitsPredecessor;
     private int failures;
     private boolean hasTurn;
@@ -83,6 +91,7 @@ final class Call {
         this.reply = reply;
         dispatcher = route.dispatcher();
         allowanceMs = request.body().length() / policy.bytesPerMs();
+        isWatched = allowanceMs >= LONG_STATEMENTS_MS && request.path().equals("/v1/sql");
         races = route.hasChoice() && request.number() != null && request.path().startsWith(Request.streamPath(""));
     }
 
@@ -121,6 +130,8 @@ final class Call {
             giveUp("it may have been applied, and has no number to be sent again under: " + lastProblem);
         } else if (open.isEmpty()) {
             sendOrWait();
+        } else if (isWatched && failures == 0) {
+            watch(open.get(0).node);
         } else if (request.isRepeatable() && finalRefusal == null) {
             considerCopy(isLed);
         } else {
@@ -208,6 +219,16 @@ final class Call {
         if (link != null) {
             link.wakeNext();
         }
+    }
+
+    private void watch(Node compiling) {
+        wakeIn(remainingMs());
+        dispatcher.probe(compiling, found -> {
+            isWatched = found == Node.Health.WELL;
+            if (!reply.isDone() && failures == 0) {
+                wakeIn(isWatched ? WATCH_GAP_MS : 0);
+            }
+        });
     }
 
     private long doubtMs() {

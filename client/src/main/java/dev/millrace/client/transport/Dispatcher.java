@@ -257,7 +257,7 @@ public final class Dispatcher {
         });
     }
 
-    private void probe(Node probed, Consumer<Node.Health> then) {
+    void probe(Node probed, Consumer<Node.Health> then) {
         new Exchange(probed, PROBE) {
             @Override
             void onReply(int httpStatus, Bytes replyBody) {
