@@ -32,9 +32,12 @@ record JvmProfile(List<String> flags, Map<String, String> environment, long leas
     private static final Pattern COLLECTOR = Pattern.compile("-XX:\\+Use\\w+GC");
     private static final Pattern SIZES_THE_HEAP = Pattern.compile("^-Xm|^-XX:.*(RAM|HeapSize|NewSize)");
 
-    /** Its code is then the last word, so it inlines as much as it does by default. */
-    private static final List<String> ONLY_QUICK_COMPILER =
-            List.of("-XX:TieredStopAtLevel=1", "-XX:C1MaxInlineSize=35", "-XX:C1MaxInlineLevel=9");
+    /** Its code is then the last word, so it inlines as much as it does by default. And it needs no long warm-up. */
+    private static final List<String> ONLY_QUICK_COMPILER = List.of(
+            "-XX:TieredStopAtLevel=1",
+            "-XX:C1MaxInlineSize=35",
+            "-XX:C1MaxInlineLevel=9",
+            "-D" + NodeMain.WARM_UP_MS + "=20000");
 
     /** For the launcher. Given {@code node} or {@code driver} and then the user's flags, it prints ours, one on each line, after a prefix. */
     public static void main(String[] arguments) throws IOException {

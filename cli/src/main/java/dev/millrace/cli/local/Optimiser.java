@@ -26,11 +26,14 @@ final class Optimiser {
     /** That of the threads which fold. With less, a node that is busy with cold code would stay so. */
     private static final String NICENESS = "5";
 
+    /** That of the warm-up's load. */
+    private static final String WARMING_ON_ONE_CORE = "10";
+
     /** On one core it can run only in place of the node. So it has what the node leaves, and little of a core that is full. */
     private static final String NICENESS_ON_ONE_CORE = "15";
 
     private final CompilationMXBean compilers = ManagementFactory.getCompilationMXBean();
-    private boolean hasYielded;
+    private final boolean hasOneCore = Runtime.getRuntime().availableProcessors() == 1;
     private boolean wasConfined;
     private long freeAtMs = Long.MAX_VALUE;
 
@@ -39,16 +42,9 @@ final class Optimiser {
      * both, and it matters more that no code is left to the interpreter.
      */
     void begin() {
-        if (Runtime.getRuntime().availableProcessors() == 1) {
-            yieldTo(NICENESS_ON_ONE_CORE);
+        if (hasOneCore) {
+            applyToThreads("renice", WARMING_ON_ONE_CORE, "-p");
         }
-    }
-
-    private void yieldTo(String niceness) {
-        if (!hasYielded) {
-            applyToThreads("renice", niceness, "-p");
-        }
-        hasYielded = true;
     }
 
     /** Keeps it to a few cores for a while from now. A low priority is not enough, since the kernel wakes threads on idle cores. */
@@ -56,8 +52,8 @@ final class Optimiser {
         if (compilers == null || !THREADS.isDirectory()) {
             return;
         }
-        yieldTo(NICENESS);
         if (!wasConfined) {
+            applyToThreads("renice", hasOneCore ? NICENESS_ON_ONE_CORE : NICENESS, "-p");
             applyToThreads("taskset", "-c", "-p", shareOf(CoreList.allowed()));
         }
         wasConfined = true;

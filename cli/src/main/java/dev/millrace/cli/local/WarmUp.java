@@ -23,8 +23,13 @@ final class WarmUp {
 
     private static final long USUAL_WAIT_MS = 25_000;
 
+    /** The load and the compilers need about a minute of CPU, which fewer cores do not have in the usual wait. */
+    private static final int CORES_FOR_USUAL_WAIT = 3;
+
+    private static final long LONG_WAIT_MS = 60_000;
+
     /**
-     * The throwaway nodes fill one core, which leaves the optimising compiler nothing. So there the drill goes on for this part of the wait
+     * The throwaway nodes fill one core, which leaves the optimising compiler little. So there the drill goes on for up to this part of the wait
      * without them, since the engine gains three times as much from that compiler as the rest does.
      */
     private static final double DRILL_PART_ON_ONE_CORE = 0.3;
@@ -54,23 +59,25 @@ final class WarmUp {
     }
 
     static long usualWaitMs() {
-        return Math.round(USUAL_WAIT_MS / (1 - drillPart()));
-    }
-
-    private static double drillPart() {
-        return Runtime.getRuntime().availableProcessors() == 1 ? DRILL_PART_ON_ONE_CORE : 0;
+        return Runtime.getRuntime().availableProcessors() < CORES_FOR_USUAL_WAIT ? LONG_WAIT_MS : USUAL_WAIT_MS;
     }
 
     void run(NodeConfig config, long waitMs) {
         long endNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(waitMs - waitMs / CLEARING_PART);
-        long loadEndNanos = endNanos - TimeUnit.MILLISECONDS.toNanos(Math.round(waitMs * drillPart()));
+        boolean hasOneCore = Runtime.getRuntime().availableProcessors() == 1;
+        long drillMs = hasOneCore ? Math.round(waitMs * DRILL_PART_ON_ONE_CORE) : 0;
+        long loadEndNanos = endNanos - TimeUnit.MILLISECONDS.toNanos(drillMs);
         var unused = warm.completeOnTimeout(null, waitMs, TimeUnit.MILLISECONDS);
         optimiser.begin();
         Machine.makeRoomForSockets();
         CompletableFuture<Void> drill = QuietThreads.start(this::drillEngine);
         CompilerWatch compiler = CompilerWatch.ofThisProcess();
         Optional<Throwable> failure = load(1, config, loadEndNanos, sent -> sent < REQUESTS_ALONE)
-                .or(() -> load(NODES, config, loadEndNanos, sent -> compiler.isBusy() || sent < LEAST_REQUESTS));
+                .or(() -> load(
+                        NODES,
+                        config,
+                        loadEndNanos,
+                        sent -> (compiler.isBusy() && !hasOneCore) || sent < LEAST_REQUESTS));
         while (endNanos - System.nanoTime() > 0 && compiler.isBusy()) {
             Machine.pause();
         }
