@@ -2,6 +2,7 @@ package dev.millrace.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.status.ClusterStatus;
 import dev.millrace.records.Ack;
 import dev.millrace.simulator.fleet.Host;
@@ -51,5 +52,25 @@ class SlowSyncsTest {
         }
 
         assertThat(scene.await(scene.node(leader).status()).term()).isEqualTo(before.term());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNodeThatIsCutOffSaysSoOnTimeThoughItsSyncsWereSlow(boolean leads) {
+        Scene scene = new Scene(3, "SELECT id FROM s");
+        scene.fleet.hosts().forEach(host -> host.machine().disk().setLatencyMicros(1_000_000, 0));
+        scene.world.runFor(8_000);
+        scene.fleet.hosts().forEach(host -> host.machine().disk().setLatencyMicros(100, 0));
+        scene.world.runFor(2_000);
+        String leader = scene.await(scene.node(0).status()).leader();
+        int node = (scene.fleet.hosts().stream().map(Host::address).toList().indexOf(leader) + (leads ? 0 : 1)) % 3;
+        scene.subscribe(node);
+        scene.world.runFor(300);
+        assertThat(scene.lines).noneMatch(ResultLine.Failed.class::isInstance);
+
+        scene.world.network().isolate(scene.machine(node).address());
+        scene.world.runFor(2_400);
+
+        assertThat(scene.lines).last().isInstanceOf(ResultLine.Failed.class);
     }
 }

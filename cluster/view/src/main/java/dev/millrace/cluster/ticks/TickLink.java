@@ -119,7 +119,22 @@ public final class TickLink implements Ticks {
 
     @Override
     public long cutOffMs() {
-        return CUT_OFF_MS + syncAllowanceMs();
+        long allowanceMs = syncAllowanceMs();
+        return allowanceMs > 0 && hearsFromAbove() ? CUT_OFF_MS + allowanceMs : CUT_OFF_MS;
+    }
+
+    /** Those that it waits for go on sending messages while their disks are slow. */
+    private boolean hearsFromAbove() {
+        String leader = leader();
+        if (environment.address().equals(leader)) {
+            return 2 * view.voters().stream().filter(this::hears).count()
+                    > view.voters().size();
+        }
+        return (leader != null && hears(leader)) || parent.waysUp().stream().anyMatch(this::hears);
+    }
+
+    private boolean hears(String address) {
+        return messenger.silenceMs(address) < CUT_OFF_MS;
     }
 
     private long syncAllowanceMs() {

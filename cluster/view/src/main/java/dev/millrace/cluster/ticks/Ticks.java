@@ -30,7 +30,7 @@ public interface Ticks {
     /** How long ago the view last moved on. */
     long silenceMs();
 
-    /** How long a silence makes this node cut off just now. It is longer while syncs are slow, since each tick waits for the voters'. */
+    /** How long a silence makes this node cut off just now. It is longer while syncs are slow and the nodes above it are still heard, since each tick waits for the voters'. */
     default long cutOffMs() {
         return CUT_OFF_MS;
     }
