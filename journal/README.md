@@ -168,6 +168,7 @@ Each file records one design decision: the problem, what was tried and measured,
 - [whole-second-burst](whole-second-burst.md): The wait at each second, and what makes it worse on busy cores
 - [whole-storm](whole-storm.md): The whole storm, against release 0.1.0
 - [witnesses](witnesses.md): Clients as witnesses of a rollback
+- [the-quickest-answers](the-quickest-answers.md): Ticks, windows and delivery on hosts that lose time
 - [where-the-time-goes](where-the-time-goes.md): Where the storm's time goes on 300 machines, and which ones are last
 - [cost-of-the-fixes-0.6.0](cost-of-the-fixes-0.6.0.md): The storm with and without the fixes of 0.6.0
 - [ten-minute-check](ten-minute-check.md): The order and priorities of `./check`

@@ -64,13 +64,13 @@ final class Feeds {
         return gathering;
     }
 
-    /** Gathering saves writes, so a node that is racing does without it. */
+    /** Gathering saves writes, so a node with room for races does without it. */
     private void takeSecond(Feed first, long end, String replica, Runnable dispatch) {
         boolean isPrimary = replica.equals(view.topology().primaryOf(first.shard()));
         secondsFromPrimaries += isPrimary ? 1 : 0;
         secondsFromSpares += isPrimary ? 0 : 1;
         gathering.take(
-                races.areOn()
+                races.haveRoom()
                         || ShardId.allOf(Lane.WHOLE_SECONDS)
                                 .map(feeds::get)
                                 .allMatch(feed -> feed == null || feed.equals(first) || feed.position() >= end),

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Which replicas one feed follows. It follows two and takes whichever span comes first, so one that freezes costs nothing. While
- * {@link Races} are on, or the feed is late all the same, it follows them all.
+ * {@link Races} have room, or the feed is late all the same, it follows them all.
  */
 final class Sources {
     private static final int FOLLOWED = 2;
@@ -134,7 +134,7 @@ final class Sources {
         long nowMs = clock.steadyMs();
         boolean isLate = position < shard.lane().epochStart(view.time() - LAG_MS)
                 && nowMs - openedAtMs >= FeedMessages.HEARTBEAT_MS;
-        if (isLate || (!shard.isForked() && races.areOn())) {
+        if (isLate || (!shard.isForked() && races.haveRoom())) {
             wantedAllAtMs = nowMs;
         }
         followed.forEach((address, source) -> {

@@ -324,7 +324,7 @@ final class Subscriptions implements Ticks.Listener {
     }
 
     boolean takesSeconds() {
-        return races.mayGrow() && !slow && isHalfEmpty();
+        return races.haveRoom() && !slow && isHalfEmpty();
     }
 
     static MillraceException noRoomForSeconds() {

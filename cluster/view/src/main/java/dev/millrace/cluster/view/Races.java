@@ -11,8 +11,8 @@ public record Races(Topology topology, Headway headway) {
         return topology.isSpacious() && headway.hasSpareCpu();
     }
 
-    /** For a race that is costly to begin, and should not have to end soon. */
-    public boolean mayGrow() {
+    /** For a race that costs much for what it gains, or that should not have to end soon after it begins. */
+    public boolean haveRoom() {
         return topology.isSpacious() && headway.spareShare() >= 1;
     }
 }
