@@ -25,3 +25,16 @@ Larger tables can still be closed to loads by large queries, even to updates tha
 **Cost.** The growth is allowed for even if the table has spare rows, so a load may be refused that would have fitted.
 
 **Tests.** `CrowdingLoadsTest`.
+
+## Updates
+
+Refusing an update of one row was a regression from 0.5.0. Now the entry node looks a refused load's keys up in its own copy. If it adds none, the batch is submitted again as an `UpdatingBatch`, which the leader lets in at a 64th of
+the state between two cuts, and answers 429 beyond that. A node whose windows are crowded frees replaced rows early, so updates cannot pile up.
+
+| Also considered | Against it |
+|---|---|
+| Let any tiny load in | A feed of new keys would creep up to the windows, and stop a query |
+| Let loads in until the live rows have grown by some slack | New keys use it up, and updates are then refused again. Each election would renew it |
+| Look every load up | It would cost all loads for the sake of a rare state |
+
+An update that shares its batch with another request's new keys is still refused with it, if only another node's windows are crowded.

@@ -33,10 +33,7 @@ class CrowdingLoadsTest {
     @ValueSource(ints = {1, 3, 5})
     void aLoadStopsNoQueryAndLosesNothing(int nodes) {
         Scene scene = withLargeAlarms(nodes);
-        int entry = IntStream.range(0, nodes)
-                .boxed()
-                .min(Comparator.comparingLong(node -> windowBytes(scene, node)))
-                .orElseThrow();
+        int entry = roomiestOf(scene, nodes);
 
         int taken = loadUntilRefused(scene, entry);
         scene.world.runFor(15_000);
@@ -61,6 +58,39 @@ class CrowdingLoadsTest {
         scene.world.runFor(30_000);
 
         assertThat(scene.await(load(scene, 0, taken + 1)).accepted()).isEqualTo(ROWS);
+    }
+
+    /** They come to many times the room that is left, so the rows that they replace must be freed too. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 5})
+    void updatesStillGetInAndStopNoQuery(int nodes) {
+        Scene scene = withLargeAlarms(nodes);
+        int entry = roomiestOf(scene, nodes);
+        int taken = loadUntilRefused(scene, entry);
+
+        for (int update = 0; update < 200; ) {
+            String row = "k,c1\n" + update % ROWS + "," + update + "\n";
+            CompletableFuture<Ack> reply = scene.node(entry)
+                    .ingest("t", RecordFormat.CSV, Bytes.of(row.getBytes(StandardCharsets.UTF_8)), null);
+            scene.world.runFor(500);
+            Throwable refusal = reply.handle((ack, error) -> error).getNow(new IllegalStateException("no reply"));
+            if (refusal == null) {
+                update++;
+            } else {
+                assertThat(refusal).hasFieldOrPropertyWithValue("code", ErrorCode.OVERLOADED);
+            }
+        }
+
+        assertThat(scene.await(scene.node(0).status()).stoppedQueries()).isEmpty();
+        TableVersion table = scene.await(scene.node(0).table("t"));
+        assertThat(table.table().rowCountAt(table.time())).isEqualTo(taken * ROWS);
+    }
+
+    private static int roomiestOf(Scene scene, int nodes) {
+        return IntStream.range(0, nodes)
+                .boxed()
+                .min(Comparator.comparingLong(node -> windowBytes(scene, node)))
+                .orElseThrow();
     }
 
     /** On the fullest node they take over a quarter of the heap. */

@@ -1,5 +1,7 @@
 package dev.millrace.simulator;
 
+import dev.millrace.cluster.runtime.MemoryUse;
+import dev.millrace.cluster.runtime.MemoryAccount;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.Node;
@@ -60,7 +62,29 @@ class FullHeapTest {
         assertOnlyItIsStopped(scene);
     }
 
-    /** The load fills the spare room of the table's store before it needs a larger one. */
+    /** The rows that stay take 90 MB. */
+    @Test
+    @OwnHeap(mib = 640)
+    void aTableFreesItsOldRowsWithNoRoomForASecondCopy() {
+        Scene scene = sceneWith(4096, COUNT);
+        scene.sql(0, LargeStateTest.WIDE);
+        scene.await(LargeStateTest.load(scene, 0, LargeStateTest.keys(0, 40_000)));
+        scene.await(LargeStateTest.load(
+                scene, 0, "k,c1\n" + IntStream.range(0, 25_000).mapToObj(k -> k + ",1\n").collect(Collectors.joining())));
+        scene.world.runFor(2000);
+        MemoryAccount.Share tables = scene.machine(0).memory().share(MemoryUse.TABLES);
+        assertThat(tables.usedBytes()).isGreaterThan(130L * MIB);
+        leaveFree(50);
+
+        scene.world.runFor(60_000);
+
+        assertThat(tables.usedBytes()).isLessThan(100L * MIB);
+        assertThat(status(scene).problems()).isEmpty();
+        TableVersion copy = scene.await(scene.node(0).table("t"));
+        assertThat(copy.table().rowCountAt(copy.time())).isEqualTo(40_000);
+    }
+
+    /** The load is broken off once some of its rows are in the table's store. */
     @Test
     @OwnHeap(mib = 640)
     void aTableThatFindsNoMemoryToGrowWaitsAndThenHasEveryRow() {
@@ -68,7 +92,7 @@ class FullHeapTest {
         scene.sql(0, LargeStateTest.WIDE);
         scene.await(LargeStateTest.load(scene, 0, LargeStateTest.keys(0, 40_000)));
         scene.world.runFor(2000);
-        leaveFree(60);
+        leaveFree(25);
         scene.await(LargeStateTest.load(scene, 0, LargeStateTest.keys(40_000, 60_000)));
         scene.world.runFor(3000);
         assertThat(status(scene).problems()).anyMatch(problem -> problem.contains("has no room for a change"));

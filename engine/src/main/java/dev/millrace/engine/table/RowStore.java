@@ -7,6 +7,8 @@ import dev.millrace.records.Schema;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -22,8 +24,10 @@ final class RowStore {
     private static final long SPREAD = 0x9E3779B97F4A7C15L;
 
     private final int[] key;
-    private final StoredColumn[] columns;
-    private final StoredColumn deleted;
+
+    /** The last is {@code _deleted}. One is asked for after the slots are read, since its packed copy alone gets later rows. */
+    private final AtomicReferenceArray<StoredColumn> columns;
+
     private final int[] replaced;
 
     /** Open addressing, at most three quarters full: one more than a row's number, or 0. */
@@ -47,32 +51,66 @@ final class RowStore {
 
     private RowStore(int[] key, Stream<StoredColumn> stored, int capacity) {
         this.key = key;
-        columns = stored.toArray(StoredColumn[]::new);
-        deleted = columns[columns.length - 1];
+        columns = new AtomicReferenceArray<>(stored.toArray(StoredColumn[]::new));
         replaced = new int[capacity];
         slots = new AtomicIntegerArray(2 * Integer.highestOneBit(capacity + capacity / 3));
         shift = Long.numberOfLeadingZeros(slots.length() - 1L);
     }
 
-    /** A copy with more room, and the same numbers for its rows. The links say which rows share a key, so none is compared. */
+    /** The same rows in the same pages, under a larger index. */
     RowStore grownTo(int capacity) {
-        RowStore grown = new RowStore(key, Arrays.stream(columns).map(column -> column.grownTo(capacity)), capacity);
+        RowStore grown = new RowStore(key, columns().map(column -> column.grownTo(capacity)), capacity);
         System.arraycopy(replaced, 0, grown.replaced, 0, size);
-        for (int row = 0; row < size; row++) {
+        grown.index(size, liveRows);
+        return grown;
+    }
+
+    /**
+     * Only these rows, which are in rising order, numbered anew. No column is copied: the others take their room until it is
+     * {@linkplain #pack packed}.
+     *
+     * @param live how many keys they leave with a row
+     */
+    RowStore keeping(int[] rows, int live, int capacity) {
+        pack(columns.length());
+        Survivors kept = new Survivors(rows, size);
+        RowStore next = new RowStore(key, columns().map(column -> column.keeping(kept, capacity)), capacity);
+        for (int row = 0; row < rows.length; row++) {
+            int link = replaced[rows[row]];
+            next.replaced[row] = link == NONE ? NONE : Math.max(NONE, kept.rowAt(link));
+        }
+        next.index(rows.length, live);
+        return next;
+    }
+
+    boolean isPacked() {
+        return columns().allMatch(StoredColumn::isPacked);
+    }
+
+    /** Copies at most so many columns, one at a time, into pages that hold only this store's rows. Its readers go on in the copies. */
+    void pack(int most) {
+        IntStream.range(0, columns.length())
+                .filter(index -> !column(index).isPacked())
+                .limit(most)
+                .forEach(index -> columns.set(index, column(index).packed(size)));
+    }
+
+    /** Takes in the rows that its columns and links have already. The links say which rows share a key, so none is compared. */
+    private void index(int rows, int live) {
+        for (int row = 0; row < rows; row++) {
             long hash = 0;
             for (int part : key) {
-                hash = mix(hash, columns[part].codeOf(row));
+                hash = mix(hash, column(part).codeOf(row));
             }
-            int slot = (int) (hash >>> grown.shift);
-            while (grown.slots.getPlain(slot) - 1 != replaced[row]) {
-                slot = grown.next(slot);
+            int slot = (int) (hash >>> shift);
+            while (slots.getPlain(slot) - 1 != replaced[row]) {
+                slot = next(slot);
             }
-            grown.slots.setPlain(slot, row + 1);
+            slots.setPlain(slot, row + 1);
+            hasDeletions |= isDeletion(row);
         }
-        grown.hasDeletions = hasDeletions;
-        grown.size = size;
-        grown.liveRows = liveRows;
-        return grown;
+        size = rows;
+        liveRows = live;
     }
 
     int size() {
@@ -89,11 +127,11 @@ final class RowStore {
 
     long retainedBytes() {
         return 4L * (replaced.length + slots.length())
-                + Arrays.stream(columns).mapToLong(StoredColumn::retainedBytes).sum();
+                + columns().mapToLong(StoredColumn::retainedBytes).sum();
     }
 
     StoredColumn column(int index) {
-        return columns[index];
+        return columns.get(index);
     }
 
     ColumnVector[] keyOf(ColumnBatch batch) {
@@ -103,7 +141,7 @@ final class RowStore {
     /** Appends the selected rows, apart from those that would change nothing. Their last column has no NULL. */
     void append(ColumnBatch batch, int[] positions, int count) {
         ColumnVector[] keys = keyOf(batch);
-        long[] deletes = batch.column(columns.length - 1).longs;
+        long[] deletes = batch.column(columns.length() - 1).longs;
         for (int i = 0; i < count; i++) {
             int at = positions[i];
             int slot = home(keys, at);
@@ -111,11 +149,11 @@ final class RowStore {
             for (; old != NONE && !hasKey(old, keys, at); old = rowIn(slot)) {
                 slot = next(slot);
             }
-            boolean existed = old != NONE && !deleted.isTrue(old);
+            boolean existed = old != NONE && !isDeletion(old);
             boolean exists = deletes[at] == 0;
             if (exists != existed || (exists && !isSame(old, batch, at))) {
-                for (int column = 0; column < columns.length; column++) {
-                    columns[column].set(size, batch.column(column), at);
+                for (int column = 0; column < columns.length(); column++) {
+                    column(column).set(size, batch.column(column), at);
                 }
                 replaced[size] = old;
                 hasDeletions |= !exists;
@@ -145,7 +183,7 @@ final class RowStore {
             open = readSlots(open, out);
             Arrays.fill(out.same, 0, open, true);
             for (int part = 0; part < key.length; part++) {
-                columns[key[part]].compare(out.candidates, keys[part], out.searching, open, out.same);
+                column(key[part]).compare(out.candidates, keys[part], out.searching, open, out.same);
             }
             open = settle(open, visible, out);
         }
@@ -155,7 +193,7 @@ final class RowStore {
     BitSet current(int visible) {
         BitSet current = new BitSet(visible);
         for (int row = 0; row < visible; row++) {
-            current.set(row, !deleted.isTrue(row));
+            current.set(row, !isDeletion(row));
             if (replaced[row] != NONE) {
                 current.clear(replaced[row]);
             }
@@ -194,13 +232,21 @@ final class RowStore {
             while (row >= visible) {
                 row = replaced[row];
             }
-            if (row == NONE || (hasDeletions && deleted.isTrue(row))) {
+            if (row == NONE || (hasDeletions && isDeletion(row))) {
                 out.miss(out.searching[i]);
             } else {
                 out.add(out.searching[i], row);
             }
         }
         return left;
+    }
+
+    private Stream<StoredColumn> columns() {
+        return IntStream.range(0, columns.length()).mapToObj(this::column);
+    }
+
+    private boolean isDeletion(int row) {
+        return column(columns.length() - 1).isTrue(row);
     }
 
     private int rowIn(int slot) {
@@ -236,7 +282,7 @@ final class RowStore {
 
     private boolean hasKey(int row, ColumnVector[] keys, int at) {
         for (int part = 0; part < key.length; part++) {
-            if (!columns[key[part]].holds(row, keys[part], at)) {
+            if (!column(key[part]).holds(row, keys[part], at)) {
                 return false;
             }
         }
@@ -244,8 +290,8 @@ final class RowStore {
     }
 
     private boolean isSame(int row, ColumnBatch batch, int at) {
-        for (int column = 0; column < columns.length; column++) {
-            if (!columns[column].holds(row, batch.column(column), at)) {
+        for (int column = 0; column < columns.length(); column++) {
+            if (!column(column).holds(row, batch.column(column), at)) {
                 return false;
             }
         }

@@ -1,14 +1,19 @@
 package dev.millrace.engine.table;
 
+import static dev.millrace.engine.table.Pages.MASK;
+import static dev.millrace.engine.table.Pages.SHIFT;
+
+import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.ColumnVector;
 import dev.millrace.records.Texts;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** One column of a {@link RowStore}, in the narrowest array that holds its type. */
+/** One column of a {@link RowStore}, in the narrowest arrays that hold its type. */
 final class StoredColumn {
     /** A column shares one text for so many rows of its capacity. */
     static final int ROWS_PER_COMMON_TEXT = 16;
@@ -18,25 +23,44 @@ final class StoredColumn {
 
     private final ColumnType type;
     private final int capacity;
-    private final boolean[] flags;
-    private final int[] ints;
-    private final long[] longs;
-    private final String[] texts;
+    private final Pages<boolean[]> flags;
+    private final Pages<int[]> ints;
+    private final Pages<long[]> longs;
+    private final Pages<String[]> texts;
+    private final Pages<boolean[]> nulls;
 
-    /** Made for the first NULL. A reader that does not see it yet is reading earlier rows. */
-    private boolean @Nullable [] nulls;
+    /** Null once its pages hold only its own rows, each at its number. */
+    private final @Nullable Survivors survivors;
 
-    private final Map<String, String> commonTexts = new HashMap<>();
+    private final Map<String, String> commonTexts;
     private long textBytes;
     private int longestTextBytes;
 
     StoredColumn(ColumnType type, int capacity) {
         this.type = type;
         this.capacity = capacity;
-        flags = new boolean[type == ColumnType.BOOLEAN ? capacity : 0];
-        ints = new int[type == ColumnType.INT ? capacity : 0];
-        texts = new String[type == ColumnType.VARCHAR ? capacity : 0];
-        longs = new long[capacity - flags.length - ints.length - texts.length];
+        flags = new Pages<>(capacity, boolean[][]::new, boolean[]::new);
+        ints = new Pages<>(capacity, int[][]::new, int[]::new);
+        longs = new Pages<>(capacity, long[][]::new, long[]::new);
+        texts = new Pages<>(capacity, String[][]::new, String[]::new);
+        nulls = new Pages<>(capacity, boolean[][]::new, boolean[]::new);
+        survivors = null;
+        commonTexts = new HashMap<>();
+    }
+
+    private StoredColumn(StoredColumn shared, int capacity, @Nullable Survivors survivors) {
+        this.capacity = capacity;
+        this.survivors = survivors;
+        type = shared.type;
+        int places = placeOf(capacity);
+        flags = shared.flags.grownTo(places);
+        ints = shared.ints.grownTo(places);
+        longs = shared.longs.grownTo(places);
+        texts = shared.texts.grownTo(places);
+        nulls = shared.nulls.grownTo(places);
+        commonTexts = new HashMap<>(shared.commonTexts);
+        textBytes = shared.textBytes;
+        longestTextBytes = shared.longestTextBytes;
     }
 
     /** What each row takes, apart from its text. */
@@ -54,27 +78,45 @@ final class StoredColumn {
         return STRING_BYTES + Texts.heapBytes(text);
     }
 
-    /** A copy with more room. */
+    /** The same rows in the same pages, with room for more. */
     StoredColumn grownTo(int newCapacity) {
-        StoredColumn grown = new StoredColumn(type, newCapacity);
-        System.arraycopy(flags, 0, grown.flags, 0, flags.length);
-        System.arraycopy(ints, 0, grown.ints, 0, ints.length);
-        System.arraycopy(longs, 0, grown.longs, 0, longs.length);
-        System.arraycopy(texts, 0, grown.texts, 0, texts.length);
-        grown.nulls = nulls == null ? null : Arrays.copyOf(nulls, newCapacity);
-        grown.commonTexts.putAll(commonTexts);
-        grown.textBytes = textBytes;
-        grown.longestTextBytes = longestTextBytes;
-        return grown;
+        return new StoredColumn(this, newCapacity, survivors);
+    }
+
+    /** Some rows of a packed column under new numbers, in the same pages. */
+    StoredColumn keeping(Survivors kept, int newCapacity) {
+        return new StoredColumn(this, newCapacity, kept);
+    }
+
+    boolean isPacked() {
+        return survivors == null;
+    }
+
+    /** A copy of its first rows, in pages that hold nothing else. */
+    StoredColumn packed(int size) {
+        StoredColumn packed = new StoredColumn(type, capacity);
+        ColumnBatch block = new ColumnBatch(List.of(type), Math.min(size, ColumnBatch.MAX_ROWS));
+        int[] rows = new int[block.capacity()];
+        for (int from = 0; from < size; from += rows.length) {
+            int first = from;
+            int count = Math.min(rows.length, size - from);
+            Arrays.setAll(rows, at -> first + at);
+            block.clear();
+            gather(rows, TableCursor.EVERY_ROW, count, block.column(0));
+            for (int at = 0; at < count; at++) {
+                packed.set(from + at, block.column(0), at);
+            }
+        }
+        return packed;
     }
 
     long retainedBytes() {
-        return flags.length
-                + 4L * ints.length
-                + 8L * longs.length
-                + 4L * texts.length
+        return flags.madeRows()
+                + 4L * ints.madeRows()
+                + 8L * longs.madeRows()
+                + 4L * texts.madeRows()
                 + textBytes
-                + (nulls == null ? 0 : capacity);
+                + nulls.madeRows();
     }
 
     int longestTextBytes() {
@@ -82,60 +124,62 @@ final class StoredColumn {
     }
 
     void set(int row, ColumnVector from, int at) {
-        if (from.isNull(at)) {
-            if (nulls == null) {
-                nulls = new boolean[capacity];
-            }
-            nulls[row] = true;
+        int place = placeOf(row);
+        int offset = place & MASK;
+        // A change that was broken off may have left a NULL there.
+        if (from.isNull(at) || isNullAt(place)) {
+            nulls.toWrite(place)[offset] = from.isNull(at);
         }
         switch (type) {
-            case BOOLEAN -> flags[row] = from.longs[at] != 0;
-            case INT -> ints[row] = (int) from.longs[at];
-            case BIGINT, TIMESTAMP -> longs[row] = from.longs[at];
-            case DOUBLE -> longs[row] = Double.doubleToRawLongBits(from.doubles[at]);
-            case VARCHAR -> texts[row] = from.isNull(at) ? "" : shared(from.texts[at]);
+            case BOOLEAN -> flags.toWrite(place)[offset] = from.longs[at] != 0;
+            case INT -> ints.toWrite(place)[offset] = (int) from.longs[at];
+            case BIGINT, TIMESTAMP -> longs.toWrite(place)[offset] = from.longs[at];
+            case DOUBLE -> longs.toWrite(place)[offset] = Double.doubleToRawLongBits(from.doubles[at]);
+            case VARCHAR -> texts.toWrite(place)[offset] = from.isNull(at) ? "" : shared(from.texts[at]);
         }
     }
 
     boolean isTrue(int row) {
-        return flags[row];
+        return flagAt(placeOf(row));
     }
 
     /** What a key hashes by. */
     long codeOf(int row) {
+        int place = placeOf(row);
         return switch (type) {
-            case BOOLEAN -> flags[row] ? 1 : 0;
-            case INT -> ints[row];
-            case BIGINT, TIMESTAMP, DOUBLE -> longs[row];
-            case VARCHAR -> texts[row].hashCode();
+            case BOOLEAN -> flagAt(place) ? 1 : 0;
+            case INT -> intAt(place);
+            case BIGINT, TIMESTAMP, DOUBLE -> longAt(place);
+            case VARCHAR -> textAt(place).hashCode();
         };
     }
 
     /** Whether the row has this value, counting NULL as one. */
     boolean holds(int row, ColumnVector values, int at) {
-        boolean[] known = nulls;
-        boolean isNull = known != null && known[row];
+        int place = placeOf(row);
+        boolean isNull = isNullAt(place);
         if (isNull || values.isNull(at)) {
             return isNull == values.isNull(at);
         }
         return switch (type) {
-            case BOOLEAN -> flags[row] == (values.longs[at] != 0);
-            case INT -> ints[row] == values.longs[at];
-            case BIGINT, TIMESTAMP -> longs[row] == values.longs[at];
-            case DOUBLE -> longs[row] == Double.doubleToRawLongBits(values.doubles[at]);
-            case VARCHAR -> texts[row].equals(values.texts[at]);
+            case BOOLEAN -> flagAt(place) == (values.longs[at] != 0);
+            case INT -> intAt(place) == values.longs[at];
+            case BIGINT, TIMESTAMP -> longAt(place) == values.longs[at];
+            case DOUBLE -> longAt(place) == Double.doubleToRawLongBits(values.doubles[at]);
+            case VARCHAR -> textAt(place).equals(values.texts[at]);
         };
     }
 
     /** Clears {@code same[i]} where a key differs. Numbers take no branch, so that their cache misses overlap. */
     void compare(int[] rows, ColumnVector keys, int[] positions, int count, boolean[] same) {
-        if (longs.length > 0) {
+        int[] places = placesOf(rows, count);
+        if (type == ColumnType.BIGINT || type == ColumnType.TIMESTAMP) {
             for (int i = 0; i < count; i++) {
-                same[i] &= longs[rows[i]] == keys.longs[positions[i]];
+                same[i] &= longAt(places[i]) == keys.longs[positions[i]];
             }
         } else if (type == ColumnType.INT) {
             for (int i = 0; i < count; i++) {
-                same[i] &= ints[rows[i]] == keys.longs[positions[i]];
+                same[i] &= intAt(places[i]) == keys.longs[positions[i]];
             }
         } else {
             for (int i = 0; i < count; i++) {
@@ -146,39 +190,68 @@ final class StoredColumn {
 
     /** Copies each {@code rows[i]} to {@code positions[i]}, where the vector must not be NULL yet. */
     void gather(int[] rows, int[] positions, int count, ColumnVector into) {
+        int[] places = placesOf(rows, count);
         switch (type) {
             case BOOLEAN -> {
                 for (int i = 0; i < count; i++) {
-                    into.longs[positions[i]] = flags[rows[i]] ? 1 : 0;
+                    into.longs[positions[i]] = flagAt(places[i]) ? 1 : 0;
                 }
             }
             case INT -> {
                 for (int i = 0; i < count; i++) {
-                    into.longs[positions[i]] = ints[rows[i]];
+                    into.longs[positions[i]] = intAt(places[i]);
                 }
             }
             case BIGINT, TIMESTAMP -> {
                 for (int i = 0; i < count; i++) {
-                    into.longs[positions[i]] = longs[rows[i]];
+                    into.longs[positions[i]] = longAt(places[i]);
                 }
             }
             case DOUBLE -> {
                 for (int i = 0; i < count; i++) {
-                    into.doubles[positions[i]] = Double.longBitsToDouble(longs[rows[i]]);
+                    into.doubles[positions[i]] = Double.longBitsToDouble(longAt(places[i]));
                 }
             }
             case VARCHAR -> {
                 for (int i = 0; i < count; i++) {
-                    into.texts[positions[i]] = texts[rows[i]];
+                    into.texts[positions[i]] = textAt(places[i]);
                 }
             }
         }
-        boolean[] known = nulls;
-        for (int i = 0; known != null && i < count; i++) {
-            if (known[rows[i]]) {
+        for (int i = 0; nulls.madeRows() > 0 && i < count; i++) {
+            if (isNullAt(places[i])) {
                 into.setNull(positions[i]);
             }
         }
+    }
+
+    private int placeOf(int row) {
+        return survivors == null ? row : survivors.placeOf(row);
+    }
+
+    private int[] placesOf(int[] rows, int count) {
+        return survivors == null ? rows : Arrays.stream(rows, 0, count).map(survivors::placeOf).toArray();
+    }
+
+    private boolean flagAt(int place) {
+        return flags.all[place >>> SHIFT][place & MASK];
+    }
+
+    private int intAt(int place) {
+        return ints.all[place >>> SHIFT][place & MASK];
+    }
+
+    private long longAt(int place) {
+        return longs.all[place >>> SHIFT][place & MASK];
+    }
+
+    private String textAt(int place) {
+        return texts.all[place >>> SHIFT][place & MASK];
+    }
+
+    private boolean isNullAt(int place) {
+        boolean[] page = nulls.all[place >>> SHIFT];
+        return page != null && page[place & MASK];
     }
 
     /** Names such as a feeder's repeat, and one string then serves all their rows. A column of distinct ones stops trying. */

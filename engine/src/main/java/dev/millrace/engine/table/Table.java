@@ -9,6 +9,8 @@ import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.records.wire.Codec;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -34,6 +36,9 @@ public final class Table {
     /** A larger store grows by less, since nobody has allowed for its spare room. */
     private static final long LARGE_BYTES = 16 << 20;
 
+    private static final long PACKED_AT_ONCE_BYTES = 4 << 20;
+    private static final int PACKING_STEPS = 8;
+
     private static final int PART_BYTES = 256 << 10;
     private static final Codec<TableChange> CHANGE = Codec.of(TableChange.class);
 
@@ -42,6 +47,7 @@ public final class Table {
     private final Versions versions;
     private final long horizon;
     private final long retainedBytes;
+    private final boolean isPacked;
 
     private Table(Schema schema, RowStore store, Versions versions, long horizon) {
         this.schema = schema;
@@ -49,6 +55,7 @@ public final class Table {
         this.versions = versions;
         this.horizon = horizon;
         retainedBytes = store.retainedBytes() + 16L * versions.times().length;
+        isPacked = store.isPacked();
     }
 
     public static Table empty(Schema schema) {
@@ -124,6 +131,20 @@ public final class Table {
         return next > versions.newest() ? Long.MAX_VALUE : versions.times()[next];
     }
 
+    /** Whether it has a row now for the key of each of these that is not a deletion. */
+    public boolean hasEveryKeyOf(Bytes rows) {
+        ChangeReader reader = new ChangeReader(schema, TableChange.of(0, rows));
+        Matches found = new Matches();
+        while (reader.next(store)) {
+            find(Long.MAX_VALUE, store.keyOf(reader.batch), reader.positions, reader.count, found);
+            long[] deletes = reader.batch.column(schema.types().size() - 1).longs;
+            if (Arrays.stream(found.missed, 0, found.missedCount).anyMatch(row -> deletes[row] == 0)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     /** Changes come in order of time. */
     public Table with(TableChange change) {
         Invariants.check(change.since() >= versions.times()[versions.newest()], "a table's changes come in order");
@@ -165,7 +186,7 @@ public final class Table {
         return time > horizon && endAt(time) > rowCountAt(time);
     }
 
-    /** What it would take besides for a moment, in a larger copy, if it were given so many more rows. */
+    /** The most that it would take besides for a moment, if it were given so many more rows. */
     public long copyBytesFor(long rows) {
         return rows <= store.room()
                 ? 0
@@ -255,13 +276,34 @@ public final class Table {
     }
 
     /**
-     * The same table in a new store, without the rows that were replaced by the horizon. Readers keep the old one. It is also the way on
-     * from a change that was broken off, whose rows are in the old store.
+     * The same table without the rows that were replaced by the horizon. Readers keep the old one. A large table gets only a new index, and
+     * gives up those rows' memory as it is {@linkplain #packedFurther packed}. It is also the way on from a change that was broken off,
+     * whose rows are in the old store.
      */
     public Table rebuilt(int moreRows) {
-        Table[] table = {withRoomFor(store.size() - garbage() + moreRows, schema, horizon)};
-        forEachBlock((batch, since) -> table[0] = table[0].with(since, batch, TableCursor.EVERY_ROW, batch.rowCount()));
-        return table[0];
+        BitSet kept = store.current(endAt(horizon));
+        kept.set(endAt(horizon), versions.ends()[versions.newest()]);
+        int[] rows = new int[kept.cardinality()];
+        Arrays.setAll(rows, row -> kept.nextSetBit(row == 0 ? 0 : rows[row - 1] + 1));
+        RowStore next = store.keeping(rows, rowCountAt(Long.MAX_VALUE), capacityFor(rows.length + moreRows, schema));
+        if (rows.length * TableSizes.rowBytes(schema) <= PACKED_AT_ONCE_BYTES) {
+            next.pack(schema.types().size());
+        }
+        return new Table(schema, next, versions.from(versionAt(horizon)), horizon);
+    }
+
+    /** Whether the rows that it has forgotten take no memory any more. */
+    public boolean isPacked() {
+        return isPacked;
+    }
+
+    /**
+     * Copies a few more columns without the forgotten rows. Their old pages are free once nothing holds a value from before the table was
+     * {@linkplain #rebuilt rebuilt}.
+     */
+    public Table packedFurther() {
+        store.pack(1 + schema.types().size() / PACKING_STEPS);
+        return new Table(schema, store, versions, horizon);
     }
 
     /** All that it holds, each block with the instant since which it is in force. */

@@ -31,6 +31,16 @@ record Versions(long[] times, int[] ends, int[] liveRows, int count) {
         return low;
     }
 
+    /** This version and the later ones, once the rows that it no longer shows are gone. */
+    Versions from(int first) {
+        int gone = ends[first] - liveRows[first];
+        Versions later = empty();
+        for (int version = liveRows[first] == 0 ? first + 1 : first; version < count; version++) {
+            later = later.plus(times[version], ends[version] - gone, liveRows[version]);
+        }
+        return later;
+    }
+
     Versions plus(long time, int end, int live) {
         if (count == times.length) {
             int room = 2 * count;

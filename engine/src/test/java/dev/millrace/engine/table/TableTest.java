@@ -1,5 +1,8 @@
 package dev.millrace.engine.table;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -59,6 +62,29 @@ class TableTest {
         assertThatThrownBy(() -> emptied.rowCountAt(199)).isInstanceOf(IllegalStateException.class);
     }
 
+    /** Each value is checked after all the later ones were made, since they share its pages. */
+    @Test
+    void everyValueOfALargeTableKeepsItsRowsThroughGrowthAndPacking() {
+        int keys = 250_000;
+        Random random = new Random(1);
+        int[] expected = new int[2 * keys];
+        Arrays.fill(expected, keys, 2 * keys, -1);
+        Table table = Table.empty(SCHEMA).with(TableChange.of(0, rows(0, keys, 0, false)));
+        Map<Table, int[]> values = new LinkedHashMap<>();
+        for (int time = 1; time <= 30; time++) {
+            int from = random.nextInt(2 * keys - 60_000);
+            int to = from + random.nextInt(60_000);
+            boolean deletes = random.nextInt(4) == 0;
+            Arrays.fill(expected, from, to, deletes ? -1 : time);
+            table = table.with(TableChange.of(time, rows(from, to, time, deletes)));
+            table = random.nextInt(3) == 0 ? table.forgettingBefore(time - 1, true) : table.packedFurther();
+            values.put(table, expected.clone());
+        }
+
+        assertThat(values.keySet()).anyMatch(Table::isPacked).anyMatch(value -> !value.isPacked());
+        values.forEach((value, rows) -> assertThat(valuesByKey(value, rows.length)).isEqualTo(rows));
+    }
+
     @Test
     void aReaderKeepsItsVersionWhileAnotherThreadWrites() {
         int keys = 2000;
@@ -83,6 +109,24 @@ class TableTest {
             assertThat(Arrays.stream(values.longs).distinct()).containsExactly(table.horizon());
         } while (!writer.isDone());
         writer.join();
+    }
+
+    /** Gives -1 for a key that has no row. */
+    private static int[] valuesByKey(Table table, int keys) {
+        int[] values = new int[keys];
+        Arrays.fill(values, -1);
+        ColumnVector[] key = {new ColumnVector(ColumnType.BIGINT, 1000)};
+        ColumnVector found = new ColumnVector(ColumnType.INT, 1000);
+        Matches matches = new Matches();
+        for (int from = 0; from < keys; from += 1000) {
+            int first = from;
+            Arrays.setAll(key[0].longs, row -> first + row);
+            table.find(Long.MAX_VALUE, key, TableCursor.EVERY_ROW, 1000, matches);
+            table.gather(1, matches, found);
+            Arrays.stream(matches.positions, 0, matches.count)
+                    .forEach(at -> values[first + at] = (int) found.longs[at]);
+        }
+        return values;
     }
 
     private static Bytes rows(int fromKey, int toKey, int value, boolean deleted) {

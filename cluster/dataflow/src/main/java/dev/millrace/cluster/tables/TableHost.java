@@ -1,5 +1,6 @@
 package dev.millrace.cluster.tables;
 
+import dev.millrace.records.wire.Bytes;
 import dev.millrace.cluster.coverage.BatchRef;
 import dev.millrace.cluster.fold.TableSource;
 import dev.millrace.cluster.log.Log;
@@ -41,6 +42,9 @@ public final class TableHost implements Ticks.Listener, TableSource {
 
     private static final long CAUGHT_UP_LAG_MS = 1000;
 
+    /** On the loop. */
+    private static final int MOST_BYTES_LOOKED_UP = 1 << 20;
+
     private final Ticks ticks;
     private final ClusterView view;
     private final TableReplica.Context context;
@@ -58,6 +62,7 @@ public final class TableHost implements Ticks.Listener, TableSource {
         memory = environment.memory().share(MemoryUse.TABLES);
         held = memory.newHolding();
         readers = new TableReaders(ticks);
+        log.findKeysIn(this::addsNoKey);
         context = new TableReplica.Context(environment, ticks, log.history(), log.batches(), messenger, () -> {
             measure();
             List.copyOf(listeners).forEach(Runnable::run);
@@ -205,6 +210,11 @@ public final class TableHost implements Ticks.Listener, TableSource {
     /** About what the tables will take once they have every change that is in the log. */
     public long loggedBytes() {
         return replicas.values().stream().mapToLong(TableReplica::loggedBytes).sum();
+    }
+
+    private boolean addsNoKey(int tableId, Bytes rows) {
+        TableReplica replica = replicas.get(tableId);
+        return replica != null && rows.length() <= MOST_BYTES_LOOKED_UP && replica.hasEveryKeyOf(rows);
     }
 
     private void measure() {

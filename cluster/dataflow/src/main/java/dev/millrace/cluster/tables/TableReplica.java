@@ -1,5 +1,7 @@
 package dev.millrace.cluster.tables;
 
+import dev.millrace.cluster.ticks.WindowsClaim;
+import dev.millrace.records.wire.Bytes;
 import dev.millrace.cluster.log.batches.BatchSource;
 import dev.millrace.cluster.log.history.TickHistory;
 import dev.millrace.cluster.runtime.Environment;
@@ -36,7 +38,8 @@ final class TableReplica {
     /** Each try that fails costs a full collection. */
     private static final long NO_MEMORY_RETRY_MS = 2000;
 
-    private static final long NO_ROOM_TO_FREE_RETRY_MS = 10_000;
+    /** An alarm holds a value of the table until its next step, and with it the pages that packing is to free. */
+    private static final long PACKING_GAP_MS = 1000;
 
     private static final long REPORT_AFTER_MS = 10_000;
     private static final long NEVER = Long.MAX_VALUE;
@@ -91,7 +94,7 @@ final class TableReplica {
     /** What it took when it was last rebuilt. */
     private long leanBytes;
 
-    private volatile long mayFreeAtMs = Long.MIN_VALUE;
+    private long mayPackAtMs = Long.MIN_VALUE;
 
     /** What the step under way may add. */
     private long growingBytes;
@@ -139,6 +142,10 @@ final class TableReplica {
     /** Whether this earlier value's memory is still the replica's own. Safe from any thread. */
     boolean keeps(Table earlier) {
         return !stopped && table.storage().equals(earlier.storage());
+    }
+
+    boolean hasEveryKeyOf(Bytes rows) {
+        return table.hasEveryKeyOf(rows);
     }
 
     long lagMs() {
@@ -225,6 +232,8 @@ final class TableReplica {
         boolean lacksTicks = through.tickIndex() + 1 < view.cut().firstKeptTick();
         if (through.time() < view.cut().time() && (!peersLackIt || lacksTicks)) {
             askPeers();
+        } else if (!table.isPacked() && nowMs() >= mayPackAtMs && !saver.isSaving() && !isBrokenOff) {
+            pack();
         } else if (through.tickIndex() < view.tickIndex()) {
             readTicks();
         }
@@ -333,7 +342,7 @@ final class TableReplica {
             }
         }
         long horizon = history.horizonOf(table, through.time(), isPressed());
-        boolean frees = nowMs() >= mayFreeAtMs && history.frees(table, horizon, isPressed());
+        boolean frees = history.frees(table, horizon, isPressed());
         if (step.isEmpty() && !frees && !isBrokenOff) {
             moveTo(step.through());
             return;
@@ -358,10 +367,11 @@ final class TableReplica {
         return rows > 0 && (peakBytes > MOST_SHARES_AT_PEAK * memory().mostBytes() || !room.fits(0));
     }
 
-    /** Near the limit, replaced rows are freed as soon as they may matter, however few they are among the others. */
+    /** Near the limit or the windows' room, replaced rows are freed as soon as they may matter, however few they are among the others. */
     private boolean isPressed() {
-        return memory().usedBytes() > memory().limitBytes() * 3 / 4
-                && table.retainedBytes() - leanBytes > memory().mostBytes() / 32;
+        return table.retainedBytes() - leanBytes > memory().mostBytes() / 32
+                && (memory().usedBytes() > memory().limitBytes() * 3 / 4
+                        || WindowsClaim.of(node.environment().memory()).refusalOf(memory().usedBytes()) != null);
     }
 
     private MemoryAccount.Share memory() {
@@ -374,7 +384,7 @@ final class TableReplica {
         // A store may grow twice in one step. The next try makes one that is large enough at once.
         Supplier<Table> start = isBrokenOff
                 ? () -> before.forgettingBefore(horizon, false).rebuilt(Math.toIntExact(rows))
-                : () -> frees ? freedIfThereIsRoom(before, horizon) : before.forgettingBefore(horizon, false);
+                : () -> before.forgettingBefore(horizon, frees);
         Supplier<Table> change = () -> applied(start.get(), loaded.changes());
         writer.<@Nullable Table>submit(() -> LargeArrays.tryToMake("a table's change", change), changed -> {
             isBrokenOff = changed == null;
@@ -382,7 +392,8 @@ final class TableReplica {
                 restFor(NO_MEMORY_RETRY_MS);
                 return;
             }
-            leanBytes = frees && nowMs() >= mayFreeAtMs ? changed.retainedBytes() : leanBytes;
+            leanBytes = frees ? changed.retainedBytes() : leanBytes;
+            mayPackAtMs = before.isPacked() ? nowMs() + PACKING_GAP_MS : mayPackAtMs;
             table = changed;
             if (loaded.changes().isEmpty()) {
                 saver.noteShrunk();
@@ -394,14 +405,16 @@ final class TableReplica {
         });
     }
 
-    /** On the writer. That takes a second copy for a moment, and the table's changes must not wait until there is room for one. */
-    private Table freedIfThereIsRoom(Table before, long horizon) {
-        Table freed =
-                LargeArrays.tryToMake("a table without its old rows", () -> before.forgettingBefore(horizon, true));
-        if (freed == null) {
-            mayFreeAtMs = nowMs() + NO_ROOM_TO_FREE_RETRY_MS;
-        }
-        return freed == null ? before : freed;
+    /** The table's changes do not wait until there is room for this. */
+    private void pack() {
+        busy = true;
+        Table before = table;
+        writer.<@Nullable Table>submit(() -> LargeArrays.tryToMake("a table's column", before::packedFurther), packed -> {
+            mayPackAtMs = nowMs() + (packed == null ? NO_MEMORY_RETRY_MS : PACKING_GAP_MS);
+            table = packed == null ? before : packed;
+            leanBytes = Math.min(leanBytes, table.retainedBytes());
+            resume();
+        });
     }
 
     private static Table applied(Table before, List<TableChange> changes) {

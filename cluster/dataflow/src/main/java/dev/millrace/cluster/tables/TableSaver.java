@@ -115,6 +115,11 @@ final class TableSaver {
         rewriteAtMs = Long.MIN_VALUE;
     }
 
+    /** Whether it holds a value of the table, which may be an old one. */
+    boolean isSaving() {
+        return saving;
+    }
+
     /** Whether its changes are waiting for room on the disk. */
     boolean lacksRoom() {
         return neededBytes > 0;

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.sequencer;
 
+import dev.millrace.records.MillraceException;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.ticks.Envelope;
 import dev.millrace.cluster.ticks.WindowsClaim;
@@ -43,6 +44,7 @@ final class TableLoads {
     private final Supplier<List<WindowsClaim>> claims;
     private final TreeMap<Long, Long> proposedBytesByTime = new TreeMap<>();
     private final TreeMap<Long, Long> overdraftsByTime = new TreeMap<>();
+    private final TreeMap<Long, Long> updatesByTime = new TreeMap<>();
     private long weighedAt;
     private long takenBytes;
 
@@ -60,15 +62,10 @@ final class TableLoads {
 
     /** Gives what to propose for the tick of this time. */
     Envelope judge(Envelope envelope, long time) {
-        if (envelope.submission() instanceof Submission.SyncedBatch synced) {
-            long bytes = bytesOf(synced.batch());
-            if (bytes == 0) {
-                return envelope;
-            }
-            return refusalForWindows(bytes, time)
-                    .or(() -> takes(bytes, time, false) ? Optional.empty() : Optional.of(REFUSAL))
-                    .map(refusal -> with(new Submission.Definitions(Caller.ANYONE, refusal, null, 0), envelope))
-                    .orElse(envelope);
+        if (envelope.submission() instanceof Submission.UpdatingBatch updates) {
+            return judgeLoad(with(updates.synced(), envelope), bytesOf(updates.synced().batch()), true, time);
+        } else if (envelope.submission() instanceof Submission.SyncedBatch synced) {
+            return judgeLoad(envelope, bytesOf(synced.batch()), false, time);
         } else if (envelope.submission() instanceof Submission.Definitions request
                 && !takes(bytesOf(request), time, true)) {
             return with(
@@ -78,15 +75,39 @@ final class TableLoads {
         return envelope;
     }
 
-    private Optional<List<Definition>> refusalForWindows(long bytes, long time) {
+    private Envelope judgeLoad(Envelope envelope, long bytes, boolean addsNoKey, long time) {
+        if (bytes == 0) {
+            return envelope;
+        }
+        return refusalForWindows(bytes, addsNoKey, time)
+                .or(() -> takes(bytes, time, false) ? Optional.empty() : Optional.of(REFUSAL))
+                .map(refusal -> with(new Submission.Definitions(Caller.ANYONE, refusal, null, 0), envelope))
+                .orElse(envelope);
+    }
+
+    private Optional<List<Definition>> refusalForWindows(long bytes, boolean addsNoKey, long time) {
         if (!entryNodesSpareRepeats()) {
             return Optional.empty();
         }
         weigh(time);
-        return claims.get().stream()
-                .flatMap(claim -> Stream.ofNullable(claim.refusalOf(takenBytes + bytes)))
-                .findFirst()
-                .map(error -> refusal(ErrorCode.LIMIT_EXCEEDED, String.valueOf(error.getMessage())));
+        for (WindowsClaim claim : claims.get()) {
+            MillraceException error = claim.refusalOf(takenBytes + bytes);
+            if (error != null) {
+                return addsNoKey && bytes <= claim.updatesBytes()
+                        ? paceUpdates(bytes, claim.updatesBytes(), time)
+                        : Optional.of(refusal(ErrorCode.LIMIT_EXCEEDED, String.valueOf(error.getMessage())));
+            }
+        }
+        return Optional.empty();
+    }
+
+    private Optional<List<Definition>> paceUpdates(long bytes, long mostBytes, long time) {
+        updatesByTime.headMap(view.cut().time(), true).clear();
+        if (sumOf(updatesByTime) + bytes > mostBytes) {
+            return Optional.of(REFUSAL);
+        }
+        updatesByTime.merge(time, bytes, Long::sum);
+        return Optional.empty();
     }
 
     /** An earlier release would pass a final refusal on even to a request that was applied before. */

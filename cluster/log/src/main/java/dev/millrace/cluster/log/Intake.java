@@ -104,6 +104,10 @@ final class Intake {
         return requestsRefused;
     }
 
+    void findKeysIn(TableKeys tables) {
+        packer.findKeysIn(tables);
+    }
+
     void setFullBatchBytes(long bytes) {
         packer.setFullBytes(bytes);
     }
@@ -219,7 +223,9 @@ final class Intake {
                     ticket);
             long tableBytes = stream.schema().isTable() ? TableSizes.bytesOf(stream.schema(), rows) : 0;
             Runnable take = () -> {
-                MillraceException noRoom = tableBytes == 0 ? null : TableRoom.refusalOfLoad(tableBytes, account);
+                MillraceException noRoom = tableBytes == 0
+                        ? null
+                        : TableRoom.refusalOfLoad(tableBytes, account, () -> packer.addsNoKey(stream, rows.bytes()));
                 if (noRoom != null) {
                     packer.refuseUnlessRepeat(stream, parcel, noRoom);
                     return;

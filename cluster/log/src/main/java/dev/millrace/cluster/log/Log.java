@@ -102,6 +102,10 @@ public final class Log {
                 : new MillraceException(ErrorCode.OUTCOME_UNKNOWN, what + "; a Producer-Id would make a retry safe");
     }
 
+    public void findKeysIn(TableKeys tables) {
+        intake.findKeysIn(tables);
+    }
+
     /** A batch of this size leaves without waiting for its round. */
     public void setFullBatchBytes(long bytes) {
         intake.setFullBatchBytes(bytes);

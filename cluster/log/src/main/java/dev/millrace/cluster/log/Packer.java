@@ -51,6 +51,8 @@ final class Packer {
 
     private static final BitSet NO_REPEATS = new BitSet(0);
 
+    private static final Function<Submission.SyncedBatch, Submission> AS_UPDATES = Submission.UpdatingBatch::new;
+
     private static final class OpenBatch {
         final StreamInfo stream;
         final List<ParsedRequest> parcels = new ArrayList<>();
@@ -100,6 +102,10 @@ final class Packer {
         void fail(MillraceException error) {
             answers.forEach(answer -> answer.fail(error));
         }
+
+        ClosedBatch asUpdates() {
+            return new ClosedBatch(stream, rows, rowCount, requests, answers, followsOthers, AS_UPDATES, openedAtMs, closedAtMs, forTickMs);
+        }
     }
 
     private final Loop loop;
@@ -111,6 +117,7 @@ final class Packer {
     private final SubmissionOrder order = new SubmissionOrder();
     private final RoundLead lead = new RoundLead();
     private long fullBytes = BATCH_BYTES;
+    private TableKeys tableKeys = (tableId, rows) -> false;
     private boolean roundComing;
     /** On the wall clock. The steady one begins its milliseconds elsewhere, so a round could leave early, and then once more. */
     private long nextRoundMs;
@@ -132,6 +139,14 @@ final class Packer {
 
     StepCounts copyCounts() {
         return new StepCounts("copy", rowsCopiedAsChosen, rowsRaced, 0);
+    }
+
+    void findKeysIn(TableKeys tables) {
+        tableKeys = tables;
+    }
+
+    boolean addsNoKey(StreamInfo table, Bytes rows) {
+        return tableKeys.addsNone(table.id(), rows);
     }
 
     void setFullBytes(long bytes) {
@@ -297,11 +312,20 @@ final class Packer {
         } else if (outcome instanceof Outcome.Refused refused
                 && refused.code() == ErrorCode.LIMIT_EXCEEDED
                 && batch.stream.schema().isTable()) {
-            for (int i = 0; i < batch.requests.size(); i++) {
-                refuseUnlessRepeat(batch.stream, batch.requests.get(i), batch.answers.get(i), refused.toException());
-            }
+            onRefusedForWindows(batch, refused);
         } else {
             answer(batch.requests, batch.answers, outcome);
+        }
+    }
+
+    /** The leader sees no rows, so it took each for a new one. It refuses so only from the ninth edition. */
+    private void onRefusedForWindows(ClosedBatch batch, Outcome.Refused refused) {
+        if (!batch.wrap.equals(AS_UPDATES) && addsNoKey(batch.stream, batch.rows)) {
+            send(batch.asUpdates());
+            return;
+        }
+        for (int i = 0; i < batch.requests.size(); i++) {
+            refuseUnlessRepeat(batch.stream, batch.requests.get(i), batch.answers.get(i), refused.toException());
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.log;
 
+import java.util.function.BooleanSupplier;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.ticks.WindowsClaim;
@@ -11,11 +12,16 @@ import org.jspecify.annotations.Nullable;
 public final class TableRoom {
     private TableRoom() {}
 
-    /** Null if a load of so many bytes fits, and leaves this node's windows their room. */
-    static @Nullable MillraceException refusalOfLoad(long bytes, MemoryAccount memory) {
+    /** Null if a load of so many bytes fits, and leaves this node's windows their room. The leader paces those that add no key. */
+    static @Nullable MillraceException refusalOfLoad(long bytes, MemoryAccount memory, BooleanSupplier addsNoKey) {
         MemoryAccount.Share tables = memory.share(MemoryUse.TABLES);
         MillraceException refusal = refusalOf(bytes, tables);
-        return refusal != null ? refusal : WindowsClaim.of(memory).refusalOf(tables.usedBytes() + bytes);
+        if (refusal != null) {
+            return refusal;
+        }
+        WindowsClaim claim = WindowsClaim.of(memory);
+        MillraceException crowding = claim.refusalOf(tables.usedBytes() + bytes);
+        return crowding == null || (bytes <= claim.updatesBytes() && addsNoKey.getAsBoolean()) ? null : crowding;
     }
 
     /** Null if so many more bytes fit. */

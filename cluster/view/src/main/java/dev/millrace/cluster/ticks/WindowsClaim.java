@@ -17,6 +17,8 @@ public record WindowsClaim(long windowsBytes, long roomBytes, long catalogBytes,
     /** Tables of up to this part of the state can always change, so that no greedy query freezes them. */
     private static final int SMALL_TABLES_PART = 16;
 
+    private static final int UPDATES_PART = 64;
+
     public static WindowsClaim of(MemoryAccount memory) {
         return new WindowsClaim(
                 memory.share(MemoryUse.WINDOWS).usedBytes(),
@@ -25,10 +27,15 @@ public record WindowsClaim(long windowsBytes, long roomBytes, long catalogBytes,
                 memory.share(MemoryUse.TABLES).usedBytes());
     }
 
+    /** What loads that add no key may take all the same between two cuts, after which the rows that they replaced are freed. */
+    public long updatesBytes() {
+        return stateBytes() / UPDATES_PART;
+    }
+
     /** Null if the tables may come to take so much, and the spare rows that they grow by. */
     public @Nullable MillraceException refusalOf(long grownBytes) {
         long keptBytes = windowsBytes + windowsBytes / 4;
-        long stateBytes = roomBytes + catalogBytes + tablesBytes;
+        long stateBytes = stateBytes();
         if (grownBytes <= stateBytes / SMALL_TABLES_PART
                 || keptBytes <= stateBytes / 2
                 || keptBytes + catalogBytes + grownBytes + Table.mostSpareBytes(grownBytes) <= stateBytes) {
@@ -39,6 +46,10 @@ public record WindowsClaim(long windowsBytes, long roomBytes, long catalogBytes,
                 "these rows could take memory that running queries need, which would stop a query for good: a node's windows use "
                         + (windowsBytes >> 20) + " of the " + (roomBytes >> 20)
                         + " MiB that tables leave them; nothing was applied. Drop a large query, delete rows with SQL,"
-                        + " or give the nodes more memory");
+                        + " or give the nodes more memory. A small request that adds no key still gets in");
+    }
+
+    private long stateBytes() {
+        return roomBytes + catalogBytes + tablesBytes;
     }
 }

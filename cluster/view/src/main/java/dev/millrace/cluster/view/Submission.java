@@ -48,7 +48,8 @@ public sealed interface Submission
                 Submission.NodeHeldUp,
                 Submission.LandingLate,
                 Submission.Witness,
-                Submission.Follower {
+                Submission.Follower,
+                Submission.UpdatingBatch {
     /** Changes nothing. Its receipt is a tick that was committed after it was made. */
     record Barrier() implements Submission {}
 
@@ -83,6 +84,9 @@ public sealed interface Submission
      * unwraps it once it has proposed that one, so it is never stored.
      */
     record Follower(String producerId, long after, Submission batch) implements Submission {}
+
+    /** From the ninth edition. A table's batch that adds no key. The leader unwraps it, so no log has one. */
+    record UpdatingBatch(SyncedBatch synced) implements Submission {}
 
     /** Asks about a numbered request of records that its node cannot take now. The outcome is {@link Outcome.Logged} if it is a repeat. */
     record Recall(int streamId, ProducerNumber number, long digest) implements Submission {}
