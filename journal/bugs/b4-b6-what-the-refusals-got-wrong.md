@@ -22,9 +22,25 @@ In a session's zone, `ts + CASE ... INTERVAL '1 day' END` added 24 hours. The da
 | Use the engine's evaluator for an empty window | The planner's module lies under the engine's. So `Constants` knows only NULLs, choices and plain arithmetic, and `LN(COUNT(*) + 1) > 1 FOR` over such rows is still accepted |
 | Refuse an alarm whose `HAVING` hides only some clearing rows | It can stay raised for good: `kw > 800` over `HAVING kw > 500` does when the load falls from 900 to 100. But `HAVING kw > 0` has the same form, hides a dead sensor, and must not clear. Nothing in the text tells them apart, so the notice stays |
 
-## Still refused, though 0.5.0's rows may be what was meant
+## Refused at first, though 0.5.0's rows may be what was meant
 
 Each refusal names a form that works: quarters `LEFT JOIN` hours, a join of quarters that a `WHERE` has cut down to whole hours, `FOR` over a union of two slides where every key is in the shorter, `COUNT(*) = 0` over a union of
 windows and an alarm's changes, days of two zones that an offset brings together, and an unused alias `lt` before `JOIN`.
 
 **Tests.** `MeaningSqlTest` and `PostgresZonesTest`.
+
+## Accepting those
+
+| Statement | Now |
+|---|---|
+| Quarters `LEFT JOIN` hours | Accepted with a notice. It leaves no row out |
+| A join of quarters that a `WHERE` has cut down | Accepted with a notice, if a test under the join or over it reads a time. Which windows pass is not worked out |
+| `COUNT(*) = 0` over a union of windows and an alarm's changes | Accepted, if the windows have every end of the union (`Rhythm.Kind.MIXED`) |
+| Days of two zones that an offset brings together | Accepted. Zones are compared less their first offset |
+| An unused alias `lt` | Accepted before `USING`, which the one dialect with an `LT JOIN` lacks. With `ON`, the text is valid in both and means two things |
+| `FOR` over a union of two slides | Still refused. It is right only if every key is in the shorter, which depends on the data, and a key of the longer never raises. To refuse no such statement would bring that silence back |
+
+`LN(COUNT(*) + 1) > 1 FOR` is refused too, and `< 1` is accepted. The functions of one double moved from the engine to `Scalar`, so both work them out alike. For any other constant that the planner cannot work out,
+it no longer assumes that an empty window keeps the hold up, and refuses.
+
+A `HAVING` that hides only some clearing rows stays a stated limit, for the reason in the table above: one text has two right answers.

@@ -27,3 +27,8 @@ An alarm on windows needs none of this, since its hold ends only at a window, wh
 - Two cases stay open, with marked tests. A limit that is lifted and put back within the hold breaks one on records, and not one over rows. And an aggregate, as in `AVG(v) > MAX(hi)`, keeps no row to join again.
 
 **Tests.** `JoinedAlarmTest.aHoldIsJudgedAgainWhenItsLimitChanges` and the three after it, and `LiftedLimitsTest`.
+
+**Both were closed later.** An alarm over rows now wakes at each window while it has a hold, and joins its holds again if a table has changed since the last close. It needs no saved state after all: each new reading is also
+joined again as of its own close, so a replica that restarts, and looks at all of them, finds nothing that the others had not. That costs one more lookup for each key on hold that has a row in the window.
+
+A hold on an aggregate of a table's column is refused. Its 200 ms can have rows with several join keys, so there is no one row to join again. Release 0.5.0 never raised it, unless a key had a row in every 200 ms.

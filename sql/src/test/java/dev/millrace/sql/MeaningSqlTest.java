@@ -29,6 +29,10 @@ final class MeaningSqlTest {
             CREATE QUERY berlin AS SELECT k FROM TUMBLE(s, ts, INTERVAL '1' DAY, 'Europe/Berlin') GROUP BY window_end, k;
             CREATE QUERY lagos AS SELECT k FROM TUMBLE(s, ts, INTERVAL '1' DAY, 'Africa/Lagos') GROUP BY window_end, k;
             CREATE QUERY early AS SELECT k FROM TUMBLE(s, ts, INTERVAL '1' DAY, INTERVAL '-1' HOUR) GROUP BY window_end, k;
+            CREATE QUERY london AS SELECT k FROM TUMBLE(s, ts, INTERVAL '1' DAY, 'Europe/London') GROUP BY window_end, k;
+            CREATE QUERY london_early AS SELECT k FROM TUMBLE(s, ts, INTERVAL '1' DAY, INTERVAL '-1' HOUR, 'Europe/London') GROUP BY window_end, k;
+            CREATE QUERY month AS SELECT k FROM TUMBLE(s, ts, INTERVAL '1' MONTH, 'Europe/Paris') GROUP BY window_end, k;
+            CREATE TABLE limits (k INT PRIMARY KEY, hi DOUBLE);
             CREATE ALARM high ON hour PER k RAISE WHEN h > 5;
             CREATE QUERY hot AS SELECT k, AVG(v) AS v, COUNT(*) AS n FROM TUMBLE(s, ts, INTERVAL '1' HOUR) GROUP BY window_end, k HAVING AVG(v) > 500;
             CREATE QUERY busy AS SELECT k, AVG(v) AS v, COUNT(*) AS n FROM TUMBLE(s, ts, INTERVAL '1' HOUR) GROUP BY window_end, k HAVING COUNT(*) >= 3;
@@ -53,7 +57,26 @@ final class MeaningSqlTest {
             QUERY x AS SELECT k FROM s LEFT OUTER JOIN t USING (k) | accepted |
             QUERY x AS SELECT k FROM quarter JOIN hour USING (window_end, k) | refused | one slide
             QUERY x AS SELECT q FROM hour JOIN quarter ON hour.window_end = quarter.window_end | refused | one slide
-            QUERY x AS SELECT k FROM quarter LEFT JOIN hour USING (window_end, k) | refused | one slide
+            QUERY x AS SELECT k FROM quarter LEFT JOIN hour USING (window_end, k) | told | one slide
+            QUERY x AS SELECT k FROM hour LEFT JOIN quarter USING (window_end, k) | refused | one slide
+            QUERY x AS SELECT k FROM (SELECT * FROM quarter WHERE EXTRACT(MINUTE FROM window_end) = 0) JOIN hour USING (window_end, k) | told | one slide
+            QUERY x AS SELECT k FROM quarter JOIN hour USING (window_end, k) WHERE EXTRACT(MINUTE FROM window_end) = 0 | told | one slide
+            QUERY x AS SELECT k FROM (SELECT * FROM quarter WHERE q > 0) JOIN hour USING (window_end, k) WHERE h > 0 | refused | one slide
+            QUERY x AS SELECT k FROM day JOIN london USING (window_end, k) | refused | seldom or never
+            QUERY x AS SELECT k FROM day JOIN london_early USING (window_end, k) | accepted |
+            QUERY x AS SELECT k FROM month JOIN berlin USING (window_end, k) | refused | leave out the others
+            QUERY x AS SELECT k FROM s lt JOIN t USING (k) | accepted |
+            QUERY x AS SELECT v FROM s LT JOIN t ON (k) | refused | LT JOIN is not supported
+            ALARM x ON (SELECT k FROM hour UNION ALL SELECT k FROM high) RAISE WHEN COUNT(*) = 0 | told | from its first record
+            ALARM x ON (SELECT k FROM hour UNION ALL SELECT k FROM high) PER k RAISE WHEN COUNT(*) > 0 FOR 2 HOURS | refused | one slide
+            ALARM x ON (SELECT k FROM hour UNION ALL SELECT k FROM once) PER k RAISE WHEN COUNT(*) = 0 | refused | one slide
+            ALARM x ON once PER k RAISE WHEN LN(COUNT(*) + 1) > 1 FOR 1 MINUTE | refused | leave out the aggregates
+            ALARM x ON once PER k RAISE WHEN LN(COUNT(*) + 1) < 1 FOR 1 MINUTE | accepted |
+            ALARM x ON once PER k RAISE WHEN POWER(COUNT(*), 2) > 4 OR COUNT(*) % 2 = 1 FOR 1 MINUTE | refused | leave out the aggregates
+            ALARM x ON once PER k RAISE WHEN LENGTH(CAST(COUNT(*) AS VARCHAR)) > 1 FOR 1 MINUTE | refused | leave out the aggregates
+            ALARM x ON once JOIN limits USING (k) PER k RAISE WHEN AVG(v) > MAX(hi) FOR 1 MINUTE | refused | leave out the aggregates
+            ALARM x ON once JOIN limits USING (k) PER k RAISE WHEN AVG(v) > MAX(hi) | accepted |
+            ALARM x ON TUMBLE(once, window_end, INTERVAL '1' MINUTE) JOIN limits USING (k) PER k RAISE WHEN AVG(v) > MAX(hi) FOR 1 HOUR | accepted |
             QUERY x AS SELECT k FROM hour JOIN shifted USING (window_end, k) | refused | one slide
             QUERY x AS SELECT k FROM hour JOIN day USING (window_end, k) | refused | one slide
             QUERY x AS SELECT k FROM once JOIN hour USING (window_end, k) | refused | one slide

@@ -31,6 +31,11 @@ abstract class FollowedTables {
         return next;
     }
 
+    /** Whether the tables are known to be the same at both times. */
+    final boolean isUnchanged(long from, long to) {
+        return nextChangeAfter(from) > to && tables.values().stream().allMatch(table -> table.horizon() <= from);
+    }
+
     final boolean hasAllTables() {
         return tables.size() == followed.size();
     }

@@ -42,11 +42,6 @@ public final class KeyFilter extends FollowedTables {
         return bytes;
     }
 
-    /** Whether the tables are known to be the same at both times. */
-    boolean isUnchanged(long from, long to) {
-        return nextChangeAfter(from) > to && tables.values().stream().allMatch(table -> table.horizon() <= from);
-    }
-
     /** The keys that a change at this time may concern: those of the changed rows, if they are the table's own, or else all. */
     List<Key> concerned(long time, Predicate<Key> isKept, Supplier<List<Key>> all) {
         TreeSet<Key> found = new TreeSet<>();

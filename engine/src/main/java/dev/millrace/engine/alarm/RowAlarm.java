@@ -1,5 +1,7 @@
 package dev.millrace.engine.alarm;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.time.Stretches;
 import dev.millrace.engine.time.WindowGrid;
@@ -34,6 +36,9 @@ public final class RowAlarm extends ConditionAlarm {
 
     /** The log's time as of which the filter admits every kept key. */
     private long filteredAt = Long.MIN_VALUE;
+
+    /** The same for the readings of its holds. */
+    private long joinedAt = Long.MIN_VALUE;
 
     /** No table can change between the closes of the windows through this end. */
     private long filteredThrough = Long.MIN_VALUE;
@@ -115,16 +120,15 @@ public final class RowAlarm extends ConditionAlarm {
 
     @Override
     void finish(long end) {
-        if (limits != null && limits.hasAllTables()) {
-            joinHoldsAgain(holdsOverBy(end), limits, closeTimes.of(end), end);
-        }
-        decidingRows.takeEach(buffer, end, instant -> judgeReading(buffer.key(0), end));
+        long time = closeTimes.of(end);
+        takeReadings(time, end);
         if (filter != null) {
-            long time = closeTimes.of(end);
             if (!filter.isUnchanged(filteredAt, time)) {
                 filter.shutOut(keptKeys(), time).forEach(key -> leave(key, end, Changes.SHUT_OUT));
             }
             filteredAt = time;
+        }
+        if (filter != null || limits != null) {
             filteredThrough = closeTimes.sameThrough(end);
         }
         holdsOverBy(end)
@@ -132,6 +136,32 @@ public final class RowAlarm extends ConditionAlarm {
                 .toList()
                 .forEach(state -> endHold(state, end));
         closedThrough = end;
+    }
+
+    /**
+     * A new reading was joined as of an earlier time, so it is joined again too. Each hold then rests on the tables as they are at this close,
+     * and a replica that has forgotten when it last looked finds nothing more than the others do.
+     */
+    private void takeReadings(long time, long end) {
+        if (limits == null || !limits.hasAllTables()) {
+            decidingRows.takeEach(buffer, end, instant -> judgeReading(buffer.key(0), end));
+            return;
+        }
+        if (!limits.isUnchanged(joinedAt, time)) {
+            joinHoldsAgain(keysOnHold().stream(), limits, time, end);
+        }
+        joinedAt = time;
+        Set<Key> read = new LinkedHashSet<>();
+        decidingRows.takeEach(buffer, end, instant -> {
+            Key key = buffer.key(0);
+            read.add(key);
+            judgeReading(key, end);
+        });
+        joinHoldsAgain(
+                read.stream().flatMap(key -> Stream.ofNullable(stateOf(key))).filter(state -> state.onHold),
+                limits,
+                time,
+                end);
     }
 
     private Stream<KeyState> holdsOverBy(long end) {
@@ -186,7 +216,7 @@ public final class RowAlarm extends ConditionAlarm {
         long due = Stream.of(raising, clearing)
                 .filter(onHold -> !onHold.isEmpty())
                 .mapToLong(onHold -> endThatPasses(onHold.first()))
-                .reduce(filter == null || keyCount() == 0 ? NEVER : filteredThrough + 1, Math::min);
+                .reduce(followsTables() ? filteredThrough + 1 : NEVER, Math::min);
         return due == NEVER ? NEVER : grid.firstEndAfter(Math.max(closedThrough, due - 1));
     }
 
@@ -213,6 +243,10 @@ public final class RowAlarm extends ConditionAlarm {
     /** No window that ends at or after this can be followed by a reading that breaks the key's hold. */
     private long endThatPasses(KeyState state) {
         return dueAt(state) + (isStamped() ? 1 : 0);
+    }
+
+    private boolean followsTables() {
+        return (filter != null && keyCount() > 0) || (limits != null && !(raising.isEmpty() && clearing.isEmpty()));
     }
 
     private boolean isStamped() {

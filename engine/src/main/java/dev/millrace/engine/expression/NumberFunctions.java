@@ -19,25 +19,10 @@ final class NumberFunctions {
     static double real(Scalar function, Arguments arguments) {
         double x = arguments.real(0);
         return switch (function) {
-            case LN -> StrictMath.log(x);
-            case LOG10 -> StrictMath.log10(x);
             case LOG -> logarithm(x, arguments.real(1));
-            case EXP -> StrictMath.exp(x);
-            case CBRT -> StrictMath.cbrt(x);
-            case SIGN -> Math.signum(x);
             case TRUNC -> truncate(x, arguments);
-            case SIN -> StrictMath.sin(x);
-            case COS -> StrictMath.cos(x);
-            case TAN -> StrictMath.tan(x);
-            case COT -> 1 / StrictMath.tan(x);
-            case ASIN -> StrictMath.asin(x);
-            case ACOS -> StrictMath.acos(x);
-            case ATAN -> StrictMath.atan(x);
             case ATAN2 -> StrictMath.atan2(x, arguments.real(1));
-            case SINH -> StrictMath.sinh(x);
-            case COSH -> StrictMath.cosh(x);
-            case TANH -> StrictMath.tanh(x);
-            default -> throw new IllegalArgumentException(function + " gives no double");
+            default -> function.valueAt(x);
         };
     }
 

@@ -1,10 +1,10 @@
 package dev.millrace.simulator.measured;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
-import dev.millrace.testkit.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,15 +36,17 @@ final class LiftedLimitsTest {
                 .doesNotContain("1 raised");
     }
 
-    @KnownBug(value = "B7", shows = "changes against a lifted limit")
+    /** It would keep no row to join again. */
     @Test
-    void anAggregateOverRowsGoesByItToo() {
-        assertThat(changesAfter("AVG(v) > MAX(hi)", 200))
-                .as("changes against a lifted limit")
-                .isEmpty();
+    void anAggregateOfALimitCannotBeHeldOverRows() {
+        assertThatThrownBy(() -> changesAfter("AVG(v) > MAX(hi)", 200)).hasMessageContaining("leave out the aggregates");
     }
 
-    @KnownBug(value = "B7", shows = "changes against a lifted limit")
+    @Test
+    void aLimitThatMovesAndIsStillPassedBreaksNoHoldOverRows() {
+        assertThat(changesAfter("v > hi", 120, 100)).hasSize(1);
+    }
+
     @Test
     void aLimitThatIsLiftedForAWhileBreaksAHoldOverRows() {
         assertThat(changesAfter("v > hi", 200, 100))

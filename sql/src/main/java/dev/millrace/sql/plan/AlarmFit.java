@@ -1,5 +1,6 @@
 package dev.millrace.sql.plan;
 
+import java.util.ArrayList;
 import dev.millrace.records.ColumnType;
 import java.util.List;
 import java.util.Objects;
@@ -30,10 +31,34 @@ public final class AlarmFit {
 
     /** Whether it has a hold that only rows can keep up, so that each window without one would break it. */
     public boolean needsRowsToHold() {
-        return triggers().anyMatch(trigger -> trigger.holdMs() > 0 && !emptyMayMeet(trigger));
+        return triggers().anyMatch(trigger -> trigger.holdMs() > 0 && (!emptyMayMeet(trigger) || isEmptyInDoubt(trigger)));
     }
 
-    public boolean judgesEmptyWindows() {
+    /** Its verdict on an empty window rests on a constant that only the engine can work out. */
+    private boolean isEmptyInDoubt(AlarmRule.Trigger trigger) {
+        return source instanceof QueryPlan.Windowed windows
+                && !Constants.isWorkedOut(given(trigger.condition(), output -> whenEmpty(windows, output)))
+                && Constants.isWorkedOut(trigger.condition());
+    }
+
+    /** Whether a window's aggregates can stand for a key until its next rows. Those of a table's values could not follow the table's changes. */
+    public boolean letsAggregatesStand() {
+        return needsRowsToHold() && !judgesEmptyWindows() && !holdsOnJoinedAggregates();
+    }
+
+    private boolean holdsOnJoinedAggregates() {
+        return source instanceof QueryPlan.Windowed windows
+                && triggers()
+                        .filter(trigger -> trigger.holdMs() > 0)
+                        .flatMap(trigger -> ValueParts.readingsIn(trigger.condition()))
+                        .filter(Expr.Input.class::isInstance)
+                        .map(input -> windows.aggregateIn(source.outputs().get(((Expr.Input) input).index())))
+                        .anyMatch(aggregate -> aggregate != null
+                                && !KeyCondition.lookupsIn(aggregate.argument(), new ArrayList<>())
+                                        .isEmpty());
+    }
+
+    private boolean judgesEmptyWindows() {
         return triggers().anyMatch(this::emptyMayMeet);
     }
 
@@ -59,7 +84,9 @@ public final class AlarmFit {
                 || (kind == Rhythm.Kind.WINDOWS
                         && read.rhythm().kind() == Rhythm.Kind.WINDOWS
                         && Cadence.of(source).sizeMs() < read.rhythm().windows().slideMs());
-        return (leavesSomeEmpty && (needsRowsToHold() || misreadsEmpties)) || holdsOnSparseColumns(read)
+        return (leavesSomeEmpty && (needsRowsToHold() || misreadsEmpties))
+                        || (kind == Rhythm.Kind.MIXED && needsRowsToHold())
+                        || holdsOnSparseColumns(read)
                 ? "these results have different slides, or a longer one than the alarm, so some of its windows never have a key's value: that"
                         + " would break the hold of FOR, or pass for silence; give them all one slide, as with TUMBLE(results, window_end, ...)"
                 : null;
@@ -94,8 +121,7 @@ public final class AlarmFit {
         } else if (read == null) {
             return null;
         } else if (read.skipsWindows()) {
-            return "the join pairs only windows that end together, so this alarm never sees the others of the side with the shorter slide;"
-                    + " to judge them all, give both sides one slide";
+            return Notices.UNPAIRED_WINDOWS;
         }
         return mayStayRaised()
                 ? "a HAVING, WHERE or LIMIT under this alarm can leave out a row that would clear a key, which then stays raised; "

@@ -1,5 +1,6 @@
 package dev.millrace.sql.plan;
 
+import java.util.Set;
 import dev.millrace.records.ColumnType;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -10,6 +11,8 @@ import java.util.function.DoubleBinaryOperator;
 
 /** Works out the plain parts of an expression whose values are known, such as what a condition makes of an empty window. The rest stays as it is. */
 final class Constants {
+    private static final Set<Operator> LEFT_TO_TRUTH = Set.of(Operator.AND, Operator.OR, Operator.NOT, Operator.IN);
+
     private Constants() {}
 
     static Expr folded(Expr expr) {
@@ -21,6 +24,19 @@ final class Constants {
             operands.add(folded(operand));
         }
         return valueOf(new Expr.Call(call.operator(), List.copyOf(operands), call.type()));
+    }
+
+    /** Whether folding leaves it no part that reads nothing and is still no literal. */
+    static boolean isWorkedOut(Expr expr) {
+        return !hasClosedCall(folded(expr));
+    }
+
+    private static boolean hasClosedCall(Expr expr) {
+        if (!(expr instanceof Expr.Call call) || call.operator() == Operator.LOOKUP) {
+            return false;
+        }
+        return (!LEFT_TO_TRUTH.contains(call.operator()) && call.operands().stream().allMatch(Literals::isLiteral))
+                || call.operands().stream().anyMatch(Constants::hasClosedCall);
     }
 
     /** Of two literals that are not NULL. */
@@ -35,6 +51,8 @@ final class Constants {
         Scalar function = Scalar.calledBy(call);
         if (function != null && function.family == Scalar.Family.EXTREME) {
             return extremeOf(call, function);
+        } else if (function != null && function.isOfOneDouble() && operands.get(1) instanceof Expr.DoubleLiteral x) {
+            return realOf(call, function.valueAt(x.value()));
         }
         return switch (call.operator()) {
             case AND, OR -> call;
@@ -49,7 +67,7 @@ final class Constants {
             case NULLIF ->
                 isNull(operands.get(0)) || (areNumbers(operands) && order(operands.get(0), operands.get(1)) == 0)
                         ? nullOf(call)
-                        : call;
+                        : areNumbers(operands) ? operands.get(0) : call;
             default ->
                 operands.stream().anyMatch(Constants::isNull)
                         ? nullOf(call)
@@ -93,14 +111,24 @@ final class Constants {
                 numberIn(last).signum() == 0
                         ? nullOf(call)
                         : computed(call, BigDecimal::divideToIntegralValue, (one, other) -> one / other);
+            case REMAINDER ->
+                numberIn(last).signum() == 0
+                        ? nullOf(call)
+                        : computed(call, BigDecimal::remainder, (one, other) -> one % other);
+            case POWER -> realOf(call, StrictMath.pow(numberIn(first).doubleValue(), numberIn(last).doubleValue()));
+            case SQRT -> realOf(call, Math.sqrt(numberIn(first).doubleValue()));
             case ABS -> numberIn(first).signum() >= 0 ? first : call;
-            case ROUND, FLOOR, CEIL, NEGATE, SQRT -> numberIn(first).signum() == 0 ? first : call;
+            case ROUND, FLOOR, CEIL, NEGATE -> numberIn(first).signum() == 0 ? first : call;
             case CAST ->
                 call.type() == ColumnType.DOUBLE
                         ? new Expr.DoubleLiteral(numberIn(first).doubleValue())
                         : call;
             default -> call.operator().isComparison() ? truthOf(call.operator().holdsFor(order(first, last))) : call;
         };
+    }
+
+    private static Expr realOf(Expr.Call call, double value) {
+        return Double.isFinite(value) ? new Expr.DoubleLiteral(value + 0.0) : nullOf(call);
     }
 
     /** One that overflows is left as it is. */

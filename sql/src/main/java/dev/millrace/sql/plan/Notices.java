@@ -15,6 +15,10 @@ public final class Notices {
     private static final String UNHEARD_KEYS = "this test for a low COUNT covers a key only from its first record;"
             + " for keys that may never report, use RAISE WHEN SILENT FOR ... EXPECTING";
 
+    static final String UNPAIRED_WINDOWS =
+            "the join pairs only windows that end together, so the others of the side with the shorter slide have no partner;"
+                    + " to pair them all, give both sides one slide";
+
     private Notices() {}
 
     public static @Nullable String about(Statement.CreateQuery query) {
@@ -24,6 +28,10 @@ public final class Notices {
                     : alarm.rule().conditions();
             String misfit = rule == null ? null : new AlarmFit(alarm.source(), rule, query.traitsRead()).notice();
             return misfit != null ? misfit : about(alarm);
+        }
+        RowTraits read = query.traitsRead();
+        if (read != null && read.skipsWindows()) {
+            return UNPAIRED_WINDOWS;
         }
         // A count of a join's pairs is a rank or a number of partners, and not of a key's records.
         return query.derived() == null || query.derived().derivation().joins().isEmpty() ? about(query.plan()) : null;

@@ -27,7 +27,9 @@ public record Rhythm(Kind kind, Cadence windows, Cadence grid, int stampColumn) 
         /** Its rows come at any time, and each stands until the next: sorted records, sessions, matches or an alarm's changes. */
         RECORDS,
         /** It has one in some windows and never in the others, and nothing says in which. */
-        UNEVEN
+        UNEVEN,
+        /** It has one in each window, or else its rows come at any time. */
+        MIXED
     }
 
     static Rhythm of(Kind kind, Cadence windows, int stampColumn) {
@@ -68,7 +70,12 @@ public record Rhythm(Kind kind, Cadence windows, Cadence grid, int stampColumn) 
         } else if (branches.stream().allMatch(branch -> branch.kind == first.kind && branch.endsLike(first))) {
             return branches.size() == 1 ? first : new Rhythm(first.kind, first.windows, grid, NO_STAMP);
         }
-        return of(Kind.UNEVEN, grid, NO_STAMP);
+        Rhythm mixed = of(Kind.MIXED, grid, NO_STAMP);
+        return branches.stream()
+                        .allMatch(branch -> branch.kind == Kind.RECORDS
+                                || (branch.kind != Kind.UNEVEN && branch.endsWherever(mixed)))
+                ? mixed
+                : of(Kind.UNEVEN, grid, NO_STAMP);
     }
 
     /** Of these rows once they are joined to the other's. Both count their columns in the joined row. */
@@ -76,7 +83,7 @@ public record Rhythm(Kind kind, Cadence windows, Cadence grid, int stampColumn) 
         Cadence common = commonEnds(other);
         if (isOuter) {
             return this;
-        } else if (common == null || kind == Kind.UNEVEN || other.kind == Kind.UNEVEN) {
+        } else if (common == null || !isOfOneKind() || !other.isOfOneKind()) {
             return new Rhythm(Kind.UNEVEN, windows, grid, NO_STAMP);
         }
         Rhythm sparser = kind == Kind.WINDOWS || (stampColumn == NO_STAMP && other.kind == Kind.RECORDS) ? other : this;
@@ -118,6 +125,10 @@ public record Rhythm(Kind kind, Cadence windows, Cadence grid, int stampColumn) 
                         .orElse(null);
     }
 
+    private boolean isOfOneKind() {
+        return kind == Kind.WINDOWS || kind == Kind.RECORDS;
+    }
+
     Rhythm stampedIn(int column) {
         return new Rhythm(kind, windows, grid, column);
     }
@@ -126,12 +137,14 @@ public record Rhythm(Kind kind, Cadence windows, Cadence grid, int stampColumn) 
         return endsWherever(other) && other.endsWherever(this);
     }
 
-    boolean endsWherever(Rhythm other) {
+    public boolean endsWherever(Rhythm other) {
         return hasEveryEndOf(windows.overResults(), other.windows.overResults());
     }
 
     private static boolean hasEveryEndOf(Cadence fine, Cadence coarse) {
-        return divides(fine, coarse) || divides(onPresentClock(fine), onPresentClock(coarse));
+        boolean keepsOffset = coarse.timing().isMonthly();
+        return divides(fine, coarse)
+                || divides(onPresentClock(fine, keepsOffset), onPresentClock(coarse, keepsOffset));
     }
 
     private static boolean divides(Cadence fine, Cadence coarse) {
@@ -145,8 +158,8 @@ public record Rhythm(Kind kind, Cadence windows, Cadence grid, int stampColumn) 
                 && coarse.timing().offsetMs() % fine.slideMs() == fine.timing().offsetMs();
     }
 
-    /** Of tumbling windows. Two zones may keep one time, and a zone that never shifts is only an offset. */
-    private static Cadence onPresentClock(Cadence cadence) {
+    /** Of tumbling windows. Two zones may keep one time but for an offset, and a zone that never shifts is only an offset. */
+    private static Cadence onPresentClock(Cadence cadence, boolean keepsOffset) {
         Timing timing = cadence.timing();
         if (timing.zone() == null) {
             return cadence;
@@ -157,9 +170,9 @@ public record Rhythm(Kind kind, Cadence windows, Cadence grid, int stampColumn) 
         return new Cadence(
                 cadence.slideMs(),
                 cadence.sizeMs(),
-                zone.isFixed() && !timing.isMonthly()
-                        ? new Timing(timing.watermark(), offsetMs, null)
-                        : new Timing(timing.watermark(), timing.layout(), zone));
+                timing.isMonthly() || (keepsOffset && !zone.isFixed())
+                        ? new Timing(timing.watermark(), timing.layout(), zone)
+                        : new Timing(timing.watermark(), offsetMs, zone.isFixed() ? null : zone.fromZero()));
     }
 
     private static boolean isEven(Cadence cadence) {

@@ -1,5 +1,6 @@
 package dev.millrace.sql.plan;
 
+import java.util.stream.Stream;
 import dev.millrace.records.ColumnType;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,11 +14,12 @@ import org.jspecify.annotations.Nullable;
  * since it follows from the plans.
  *
  * @param skipsWindows a join has left out windows that no other covers
+ * @param picksTimes a test under it reads a time, so its author may have chosen which windows have rows
  * @param sparseColumns those that a LEFT JOIN leaves NULL in some windows, since its right side has none that end there
  */
-public record RowTraits(Rhythm rhythm, Screen screen, boolean skipsWindows, List<Integer> sparseColumns) {
+public record RowTraits(Rhythm rhythm, Screen screen, boolean skipsWindows, boolean picksTimes, List<Integer> sparseColumns) {
     private RowTraits(Rhythm rhythm, Screen screen) {
-        this(rhythm, screen, false, List.of());
+        this(rhythm, screen, false, false, List.of());
     }
 
     /** Of results that have every key's row in each of these windows. */
@@ -28,7 +30,7 @@ public record RowTraits(Rhythm rhythm, Screen screen, boolean skipsWindows, List
     /** Of a query's results, given those of its stream if that is derived. */
     public static RowTraits of(QueryPlan plan, @Nullable RowTraits read) {
         if (read == null) {
-            return new RowTraits(Rhythm.of(plan, null), Screen.of(plan, null));
+            return new RowTraits(Rhythm.of(plan, null), Screen.of(plan, null), false, picksTimes(plan), List.of());
         }
         List<Integer> sparse = plan instanceof QueryPlan.Windowed windows
                 ? read.sparseOutputsOf(plan).stream()
@@ -39,7 +41,14 @@ public record RowTraits(Rhythm rhythm, Screen screen, boolean skipsWindows, List
                         .map(plan.outputs()::indexOf)
                         .toList()
                 : List.of();
-        return new RowTraits(Rhythm.of(plan, read.rhythm), Screen.of(plan, read.screen), false, sparse);
+        return new RowTraits(Rhythm.of(plan, read.rhythm), Screen.of(plan, read.screen), false, read.picksTimes || picksTimes(plan), sparse);
+    }
+
+    private static boolean picksTimes(QueryPlan plan) {
+        return plan instanceof QueryPlan.Windowed windows
+                && Stream.of(RowScope.unwrap(windows.filter()), windows.having())
+                        .flatMap(ValueParts::readingsIn)
+                        .anyMatch(read -> read instanceof Expr.Input && read.type() == ColumnType.TIMESTAMP);
     }
 
     /** Of a query that reads these rows in their own windows: the outputs that have no value to work on where the sparse columns are NULL. */
@@ -112,6 +121,7 @@ public record RowTraits(Rhythm rhythm, Screen screen, boolean skipsWindows, List
                     rhythm,
                     isOuter ? joined.screen : joined.screen.and(next.screen),
                     joined.skipsWindows || joined.rhythm.losesTimeBeside(next.rhythm),
+                    false,
                     sparse);
         }
         return joined;
@@ -123,6 +133,7 @@ public record RowTraits(Rhythm rhythm, Screen screen, boolean skipsWindows, List
                 rhythm.stampColumn() == Rhythm.NO_STAMP ? rhythm : rhythm.stampedIn(first + rhythm.stampColumn()),
                 screen.from(first),
                 false,
+                picksTimes,
                 sparseColumns.stream().map(column -> first + column).toList());
     }
 }

@@ -128,6 +128,32 @@ public enum Scalar {
         return new Expr.Call(Operator.FUNCTION, List.copyOf(operands), type);
     }
 
+    boolean isOfOneDouble() {
+        return family == Family.NUMBER && parameters.size() == 1;
+    }
+
+    /** For a function of one DOUBLE. It need not be finite. StrictMath gives the same bits on every processor and JDK. */
+    public double valueAt(double x) {
+        return switch (this) {
+            case LN -> StrictMath.log(x);
+            case LOG10 -> StrictMath.log10(x);
+            case EXP -> StrictMath.exp(x);
+            case CBRT -> StrictMath.cbrt(x);
+            case SIGN -> Math.signum(x);
+            case SIN -> StrictMath.sin(x);
+            case COS -> StrictMath.cos(x);
+            case TAN -> StrictMath.tan(x);
+            case COT -> 1 / StrictMath.tan(x);
+            case ASIN -> StrictMath.asin(x);
+            case ACOS -> StrictMath.acos(x);
+            case ATAN -> StrictMath.atan(x);
+            case SINH -> StrictMath.sinh(x);
+            case COSH -> StrictMath.cosh(x);
+            case TANH -> StrictMath.tanh(x);
+            default -> throw new IllegalArgumentException(this + " is no function of one double");
+        };
+    }
+
     /** Whether some arguments have no value. The index relies on a no, so a function that is not listed says yes. */
     public boolean mayFault() {
         return switch (this) {

@@ -87,6 +87,11 @@ public record SinkTarget(
         return address().split("\\?", 2)[0].endsWith(ALERTS_PATH);
     }
 
+    /** Call it only if it {@link #hasAlertmanagersPath}. */
+    public String statusAddress() {
+        return address().replaceFirst(ALERTS_PATH + "(?=\\?|$)", "/api/v2/status");
+    }
+
     public boolean lacksPath() {
         return address().equals(origin() + "/" + HIDDEN);
     }

@@ -59,6 +59,20 @@ public record ZoneHistory(String id, int firstOffset, List<Shift> shifts, List<Y
                     rule.getOffsetAfter().getTotalSeconds());
         }
 
+        /** At the same instant, though its second may then lie outside the day. */
+        private YearlyShift less(int offset) {
+            return new YearlyShift(
+                    month,
+                    dayOfMonth,
+                    dayOfWeek,
+                    definition == ZoneOffsetTransitionRule.TimeDefinition.UTC ? secondOfDay : secondOfDay - offset,
+                    endOfDay,
+                    definition,
+                    standardOffset - offset,
+                    offsetBefore - offset,
+                    offsetAfter - offset);
+        }
+
         ZoneOffsetTransitionRule toRule() {
             return ZoneOffsetTransitionRule.of(
                     month,
@@ -95,6 +109,17 @@ public record ZoneHistory(String id, int firstOffset, List<Shift> shifts, List<Y
                         .filter(shift -> shift.epochSecond > PRESENT_FROM.getEpochSecond())
                         .toList(),
                 yearlyShifts);
+    }
+
+    /** With every offset less its first. It is only for comparing with another such, whose clocks then shift alike. */
+    ZoneHistory fromZero() {
+        return new ZoneHistory(
+                id,
+                0,
+                shifts.stream()
+                        .map(shift -> new Shift(shift.epochSecond, shift.offsetAfter - firstOffset))
+                        .toList(),
+                yearlyShifts.stream().map(shift -> shift.less(firstOffset)).toList());
     }
 
     boolean isFixed() {

@@ -110,7 +110,7 @@ final class AlarmPlanner {
         }
         AlarmFit fit = new AlarmFit(plan.source(), rule, read);
         refuse(fit.obstacleToClearing());
-        if (letsRowsStand() && (onRows || (fit.needsRowsToHold() && !fit.judgesEmptyWindows()))) {
+        if (letsRowsStand() && (onRows || fit.letsAggregatesStand())) {
             return new QueryPlan.Alarm(plan.source(), new AlarmRule.OnRows(rule, stampColumn));
         } else if (readsRecords() && onRows && fit.needsRowsToHold()) {
             refuse("FOR over rows that come at any time needs level 9; run 'millrace upgrade finalize' first");

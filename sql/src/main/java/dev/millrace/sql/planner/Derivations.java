@@ -106,7 +106,7 @@ final class Derivations {
     /**
      * Refuses a join that would leave some of an input's windows out, though no other window holds their rows.
      *
-     * @param maySample an alarm may judge only the windows that end together, if they do so evenly
+     * @param maySample its reader may want only the windows that end together, if they do so evenly
      */
     void requireWholeTime(JoinContext join, boolean maySample) {
         Rhythm last = inputs.get(inputs.size() - 1).schema().traits().rhythm();
@@ -114,11 +114,21 @@ final class Derivations {
             throw SqlErrors.bad(
                     join.start,
                     "a join pairs only windows that end together, and these seldom or never end together" + ONE_SLIDE);
-        } else if (traits().skipsWindows() && !maySample) {
+        } else if (traits().skipsWindows() && !maySample && !leavesOutNoneUnasked()) {
             throw SqlErrors.bad(
                     join.start,
                     "a join pairs only windows that end together, so it would leave out the others" + ONE_SLIDE);
         }
+    }
+
+    /** A LEFT JOIN keeps every window if its left side has all the ends. And a test of a time may have picked the windows that are to pair. */
+    private boolean leavesOutNoneUnasked() {
+        List<RowTraits> sides = traitsOfInputs();
+        return sides.stream().anyMatch(RowTraits::picksTimes)
+                || IntStream.range(1, sides.size())
+                        .allMatch(side -> sides.get(0).rhythm().endsWherever(sides.get(side).rhythm())
+                                && (joins.get(side - 1).isOuter()
+                                        || sides.get(side).rhythm().endsWherever(sides.get(0).rhythm())));
     }
 
     Origin origin(List<JoinContext> tableJoins, boolean hasOwnWindow, Token place) {

@@ -1,5 +1,7 @@
 package dev.millrace.sql.planner;
 
+import dev.millrace.sql.syntax.SqlParser;
+import org.antlr.v4.runtime.tree.Trees;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
@@ -405,6 +407,14 @@ final class Layers {
                 outputs.stream().map(from.scope.flavours()::toStore).toList());
     }
 
+    /** Whether the WHERE over it reads a window's bounds. */
+    private static boolean picksWindows(SourceContext source) {
+        return source.getParent() instanceof SelectContext select
+                && select.where != null
+                && Trees.findAllRuleNodes(select.where, SqlParser.RULE_name).stream()
+                        .anyMatch(name -> Tokens.name((NameContext) name).key().matches("window_(start|end)"));
+    }
+
     private Origin originOf(SourceContext source, @Nullable NameContext alias, List<JoinContext> joins) {
         if (source.raised != null) {
             RaisedPlanner.checkFunction(source);
@@ -413,7 +423,7 @@ final class Layers {
                     "RAISED can be read only by CREATE ALARM ... ON, or by a SELECT that is sent by itself");
         }
         if (alias != null && !joins.isEmpty()) {
-            ForeignJoins.check(alias);
+            ForeignJoins.check(alias, joins.get(0));
         }
         RelationContext first = source.window() != null ? source.window().relation() : source.relation();
         int ofResults = (int)
@@ -436,7 +446,7 @@ final class Layers {
                 ofResults == 0 ? branches : List.of(asOne(branches)), qualifierOf(first, alias), budget);
         for (JoinContext join : joins.subList(0, ofResults)) {
             derived.join(join, asOne(resultsOf(join.relation())), qualifierOf(join.relation(), join.alias));
-            derived.requireWholeTime(join, judgesPairs);
+            derived.requireWholeTime(join, judgesPairs || picksWindows(source));
         }
         List<JoinContext> tableJoins = joins.subList(ofResults, joins.size());
         Origin origin = judgesPairs

@@ -1,5 +1,6 @@
 package dev.millrace.sql.syntax;
 
+import dev.millrace.sql.syntax.SqlParser.JoinContext;
 import dev.millrace.records.MillraceException;
 import dev.millrace.sql.syntax.SqlParser.NameContext;
 import dev.millrace.sql.syntax.SqlParser.ReferenceContext;
@@ -37,9 +38,11 @@ public final class ForeignJoins {
     private ForeignJoins() {}
 
     /** For the alias before a join. Such a word is one only after AS, in quotes, or if its query puts it in front of a column. */
-    public static void check(NameContext alias) {
+    public static void check(NameContext alias, JoinContext next) {
         ParserRuleContext query = alias.getParent();
-        if (isKind(alias.start) && query.getToken(SqlLexer.AS, 0) == null && !isQualifierIn(query, alias)) {
+        // The one dialect that has an LT JOIN has no USING.
+        boolean isLeftTable = Tokens.keyword(alias.start).equals("LT") && next.on == null;
+        if (isKind(alias.start) && !isLeftTable && query.getToken(SqlLexer.AS, 0) == null && !isQualifierIn(query, alias)) {
             throw refusal(alias.start);
         }
     }
