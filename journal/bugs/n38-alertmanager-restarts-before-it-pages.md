@@ -14,6 +14,10 @@
 | Renew at every failure | A node that stops fails a post on purpose, and a proxy that fails one every few minutes would keep cleared keys firing for good |
 | A default of 11 minutes | It outlasts one restart, and nearly doubles how late each short outage ends |
 
-**Still open.** A quiet sink posts every 30 s, so a restart of a second or two usually fails nothing. Alertmanager's `/api/v2/status` gives its start time, and its list before a refresh would lack the held alerts. Either could renew the holds, and neither was built.
+**What that left.** A quiet sink posts every 30 s, so a restart of a second or two usually fails nothing. Alertmanager's `/api/v2/status` gives its start time, and its list before a refresh would lack the held alerts. Either could renew the holds, and neither was built.
 
 **Tests.** `HeldRaisesTest.aHeldRaiseHasItsWholeTimeAgainAfterAlertmanagerWasDown`. The one after it is marked.
+
+**Fix, if none fails.** After each refresh, a sink that holds a raise reads Alertmanager's start time. The oldest hold that was in force then, and was posted no later than just after it, is renewed. That needs no memory of an earlier
+answer, so it works on a node that has only just taken the sink over, and a balancer over two Alertmanagers cannot renew for ever. The list was not used: a restart between it and the refresh would go unseen.
+The test's mark is gone. It was not tried again with 5,000 keys on a real Alertmanager.

@@ -36,9 +36,19 @@ record AlertTerms(Seal seal, long minFiringMs) {
     SinkNotes holdingAnew(SinkNotes notes, Sink.@Nullable Failure failure, long now) {
         return failure == null || failure.count() == 1
                 ? notes
-                : oldestHold(notes, failure.since())
-                        .map(hold -> notes.renewing(hold, now + leaseMs()))
-                        .orElse(notes);
+                : renewing(notes, oldestHold(notes, failure.since()), now);
+    }
+
+    /** The same for one that says that it started at this time. It has not forgotten what was posted well after that. */
+    SinkNotes holdingAnewAfterStart(SinkNotes notes, long startedAt, long now) {
+        return renewing(
+                notes,
+                oldestHold(notes, startedAt).filter(hold -> hold.until() - leaseMs() < startedAt + SLACK_MS),
+                now);
+    }
+
+    private SinkNotes renewing(SinkNotes notes, Optional<SinkNotes.Doubt> hold, long now) {
+        return hold.map(oldest -> notes.renewing(oldest, now + leaseMs())).orElse(notes);
     }
 
     /** From where on the raises that have been posted are still within their least time. */

@@ -182,6 +182,10 @@ final class Attempt implements Poster.Owner {
     private boolean stepInPaging(Paging alerts, boolean mustSave) {
         alerts.reviewShelves(position);
         if (earlier == null && unchecked == null && cutter.restingPosition() != null) {
+            if (renewHolds()) {
+                move(null, this::close);
+                return true;
+            }
             alerts.reviewRefresh(position, notes);
         }
         MillraceException error = alerts.error();
@@ -201,6 +205,19 @@ final class Attempt implements Poster.Owner {
             return true;
         }
         return false;
+    }
+
+    /** Whether Alertmanager has restarted under raises that were held. The next attempt then finds their keys. */
+    private boolean renewHolds() {
+        if (tenure.receiverStartedAt <= tenure.renewedForStartAt) {
+            return false;
+        }
+        SinkNotes before = notes;
+        notes = terms.holdingAnewAfterStart(notes, tenure.receiverStartedAt, view.time());
+        if (notes.equals(before)) {
+            tenure.renewedForStartAt = tenure.receiverStartedAt;
+        }
+        return !notes.equals(before);
     }
 
     private boolean mayCut() {
@@ -323,6 +340,9 @@ final class Attempt implements Poster.Owner {
                 });
             } else {
                 of.onRefreshed(refresh);
+                if (terms.holdsRaises() && notes.oldestDoubt(view.time()).isPresent()) {
+                    of.askWhenReceiverStarted();
+                }
                 charge(0);
                 long begunAt = refresh.from().begunAt();
                 notes = notes.withRefresh(null);

@@ -98,6 +98,18 @@ final class Paging {
         tenure.refreshedUrl = sink.target().address();
     }
 
+    /** A restart may be too quick to fail any post. Nothing waits for the answer. */
+    void askWhenReceiverStarted() {
+        ReceiverStart start = new ReceiverStart();
+        context.loop()
+                .whenDone(
+                        context.receivers().readStatus(sink.target(), start::read),
+                        (read, never) -> context.loop().execute(() -> {
+                            tenure.receiverStartedAt = Math.max(tenure.receiverStartedAt, start.startedAt());
+                            onRead.run();
+                        }));
+    }
+
     void onReceived() {
         raises.clear();
         context.queue().post(() -> tenure.firing.settle(true));

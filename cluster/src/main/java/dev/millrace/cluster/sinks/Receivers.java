@@ -25,4 +25,9 @@ public interface Receivers {
     default CompletableFuture<?> listAlerts(SinkTarget target, String filter, Consumer<byte[]> reader) {
         return CompletableFuture.allOf();
     }
+
+    /** As {@link #listAlerts}, for Alertmanager's status. */
+    default CompletableFuture<?> readStatus(SinkTarget target, Consumer<byte[]> reader) {
+        return CompletableFuture.allOf();
+    }
 }

@@ -18,6 +18,11 @@ final class Tenure {
 
     long nextVigilAt;
 
+    /** When Alertmanager says that it last started, and the last start for which the holds have been renewed. */
+    long receiverStartedAt;
+
+    long renewedForStartAt;
+
     /** The version of the sources' losses, and the sink's move, at which it last had no {@link LateLosses} to tell. */
     long toldLossVersion = -1;
 

@@ -76,6 +76,17 @@ public final class HttpReceivers implements Receivers {
         }
         String url = target.address() + (target.address().contains("?") ? "&" : "?") + "filter="
                 + URLEncoder.encode(filter, StandardCharsets.UTF_8);
+        return get(target, url, reader);
+    }
+
+    @Override
+    public CompletableFuture<?> readStatus(SinkTarget target, Consumer<byte[]> reader) {
+        return target.hasAlertmanagersPath()
+                ? get(target, target.statusAddress(), reader)
+                : Receivers.super.readStatus(target, reader);
+    }
+
+    private CompletableFuture<?> get(SinkTarget target, String url, Consumer<byte[]> reader) {
         return make(() -> ReceiverCall.get(target, url), LIST_WITHIN_MS, reader).exceptionally(failure -> 0);
     }
 

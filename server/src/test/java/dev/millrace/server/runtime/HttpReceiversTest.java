@@ -50,6 +50,13 @@ class HttpReceiversTest {
         }
     }
 
+    @Test
+    void theStatusIsAskedForBesideTheAlerts() {
+        assertThat(new SinkTarget(SinkTarget.Format.ALERTMANAGER, "http://127.0.0.1/am/api/v2/alerts?key=k", null)
+                        .statusAddress())
+                .isEqualTo("http://127.0.0.1/am/api/v2/status?key=k");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"Content-Length: 0", "Content-Length: 2", "Transfer-Encoding: chunked"})
     void a204IsTakenWhateverBodyItAnnounces(String header) throws Exception {

@@ -51,6 +51,7 @@ public final class Webhooks {
     private BiFunction<String, String, Answer> answers = (node, url) -> Answer.TAKES;
 
     private @Nullable Supplier<String> alerts;
+    private @Nullable Supplier<String> status;
     private long listMs;
     private long answerMs = 3;
 
@@ -78,6 +79,11 @@ public final class Webhooks {
         alerts = json;
     }
 
+    /** And when it is asked for its status. */
+    public void giveStatusWith(Supplier<String> json) {
+        status = json;
+    }
+
     Receivers from(String node) {
         return new Receivers() {
             @Override
@@ -87,15 +93,23 @@ public final class Webhooks {
 
             @Override
             public CompletableFuture<?> listAlerts(SinkTarget target, String filter, Consumer<byte[]> reader) {
-                Supplier<String> list = alerts;
-                if (list == null) {
-                    return Receivers.super.listAlerts(target, filter, reader);
-                }
-                CompletableFuture<byte[]> reply = new CompletableFuture<>();
-                world.after(listMs, () -> reply.complete(list.get().getBytes(StandardCharsets.UTF_8)));
-                return reply.thenAccept(reader).handle((read, refusal) -> true);
+                return answer(alerts, reader);
+            }
+
+            @Override
+            public CompletableFuture<?> readStatus(SinkTarget target, Consumer<byte[]> reader) {
+                return answer(status, reader);
             }
         };
+    }
+
+    private CompletableFuture<?> answer(@Nullable Supplier<String> json, Consumer<byte[]> reader) {
+        if (json == null) {
+            return CompletableFuture.allOf();
+        }
+        CompletableFuture<byte[]> reply = new CompletableFuture<>();
+        world.after(listMs, () -> reply.complete(json.get().getBytes(StandardCharsets.UTF_8)));
+        return reply.thenAccept(reader).handle((read, refusal) -> true);
     }
 
     private CompletableFuture<Optional<String>> take(String node, SinkTarget target, String key, Bytes body) {

@@ -7,7 +7,7 @@ import dev.millrace.simulator.fleet.Host;
 import dev.millrace.simulator.fleet.Shape;
 import dev.millrace.simulator.fleet.Webhooks;
 import dev.millrace.simulator.fleet.Webhooks.Answer;
-import dev.millrace.testkit.KnownBug;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -93,17 +93,22 @@ class HeldRaisesTest {
         assertThat(firing("m")).containsExactly("2");
     }
 
-    @Test
-    @KnownBug(value = "N38", shows = "could not find the following elements")
-    void soItHasAfterARestartThatFailsNoPost() {
+    /** In the second case, the raise's first time is over before the sink next posts. */
+    @ParameterizedTest
+    @ValueSource(ints = {200, 362})
+    void soItHasAfterARestartThatFailsNoPost(int secondsBefore) {
         listAlerts();
+        giveStart(desk.now());
         run(1);
         send(1, 0);
         send(1, 230);
-        run(200);
+        run(secondsBefore);
         manager.forget();
-        run(35);
+        giveStart(desk.now());
+        run(secondsBefore == 200 ? 35 : 62);
         assertFiresFor(SECONDS_TO_PAGE, "1");
+        run(130);
+        assertThat(firing("m")).isEmpty();
     }
 
     @Test
@@ -241,6 +246,12 @@ class HeldRaisesTest {
                             return manager.listing(desk.now());
                         },
                         500);
+    }
+
+    private void giveStart(long time) {
+        desk.fleet
+                .webhooks()
+                .giveStatusWith(() -> "{\"cluster\":{\"peers\":[]},\"uptime\":\"" + Instant.ofEpochMilli(time) + "\"}");
     }
 
     private void run(int seconds) {
