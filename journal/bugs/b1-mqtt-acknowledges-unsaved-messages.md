@@ -55,3 +55,25 @@ A clean restart of Mosquitto in a backlog of 300,000 lost and repeated none.
 **Cost.** A new connection waits up to 0.5 s after the last resent message, and as long at its first missing id. It may hold 32 MiB more meanwhile.
 
 **Tests.** `DeliveryTest.whateverOrderAndIdsAResendHasNothingIsLostAndEachRepeatIsTold` kills the connector against models of each kind. `KeptPositionsTest.mqttInPassesOverWhatWasSavedAndIsResent` starts from a position of 0.5.0.
+
+## Brokers that pause
+
+The model brokers were run with pauses and a kill at one save in ten, on 1.5 million messages of each kind.
+
+| Hole | Fix |
+|---|---|
+| A late id counted as skipped, and its resend had a gap too | The position names each gap, up to three, and a message in one is never passed over. With more, the reach ends at the fourth. A reach of over 16,384 ids names none, since no broker is that far ahead of a message that it has yet to send |
+| A pause was taken for the end of a resend, so the next position forgot what the last connection had saved | Only a first send ends a resend. Until then the doubt goes from each position to the next |
+| A message behind the last saved one came after that, or the last came after a late one | Each is told of |
+
+| The broker pauses, and | Lost | Bursts with an untold repeat, once gaps were named | With all three |
+|---|---|---|---|
+| Mixes its order, as Artemis does | 0 | 146 of 100,000 | 1 of 300,000 |
+| Renumbers, as RabbitMQ does | 0 | 103 of 100,000 | 0 of 300,000 |
+| Does both | 0 | 4,235 of 100,000 | Not run |
+
+**What has no fix.** A broker that does both may resend the last saved message first, and then an earlier one under a new id. One that keeps its order sends the same packets if it has read the earlier acknowledgment,
+and has a new message with that place. Only a fingerprint of every message could tell them apart, and a position has no room for those. To doubt them all would give a notice at most of RabbitMQ's reconnections.
+The one burst above was of this kind: the broker had been taken to reuse ids, after an id out of turn happened to be 1.
+
+**Cost.** More of the repeats' notices name messages that were new: 5% more on those models, and 22% for the first.

@@ -83,9 +83,10 @@ record Bookmark(long count, long last, Receipt receipt, Unconfirmed unconfirmed,
         return idsRise() && lastId() > 0 && lastId() < Message.MOST_ID;
     }
 
-    /** For when no message before the last can come again. */
-    Bookmark with(Receipt newReceipt) {
-        return new Bookmark(count, last, newReceipt, Unconfirmed.NONE, numbering, completeAt);
+    /** For when the broker has confirmed all that this connection has acknowledged. It may have yet to resend what an earlier one saved. */
+    Bookmark with(Receipt newReceipt, boolean lacksEarlier) {
+        return new Bookmark(
+                count, last, newReceipt, lacksEarlier ? Unconfirmed.UNKNOWN : Unconfirmed.NONE, numbering, completeAt);
     }
 
     /** For a session that has just begun, whose first message has the id 1. */

@@ -98,6 +98,7 @@ final class Delivery {
         this.ledger = ledger;
         receipts = new Receipts(feed);
         resumption = new Resumption(ledger.bookmark());
+        receipts.setLacksEarlier(resumption.leavesAny());
         numbering = ledger.bookmark().numbering();
         lastId = ledger.bookmark().lastId();
     }
@@ -135,10 +136,9 @@ final class Delivery {
         } else if (receipts.holdsOne()) {
             release();
         } else {
-            receipts.setLacksEarlier(false);
             tellOfMissing(true);
             noteQuiet(taken.answeredPings());
-            ledger.save(List.of(), ledger.bookmark().with(Receipt.SETTLED));
+            ledger.save(List.of(), ledger.bookmark().with(Receipt.SETTLED, receipts.lacksEarlier()));
             return true;
         }
         return false;
@@ -280,7 +280,12 @@ final class Delivery {
     private void tellOfDoubted(List<Message> kept) {
         int doubted = 0;
         for (Message message : kept) {
-            doubted += message.isResent() && resumption.doubts(message, unproven++) ? 1 : 0;
+            if (message.isResent()) {
+                doubted += resumption.doubts(message, unproven) ? 1 : 0;
+                // Those between it and the last may be saved, and yet to come again.
+                receipts.setLacksEarlier(receipts.lacksEarlier() || resumption.isBehindLast(message, unproven));
+                unproven++;
+            }
         }
         if (doubted > 0) {
             ledger.tell("Up to " + doubted + " messages may count twice. The broker has sent them again, and nothing"
@@ -298,7 +303,7 @@ final class Delivery {
 
     /** Only once the broker has confirmed every earlier acknowledgment. */
     private void release() {
-        ledger.save(List.of(), ledger.bookmark().with(Receipt.SENT));
+        ledger.save(List.of(), ledger.bookmark().with(Receipt.SENT, receipts.lacksEarlier()));
         receipts.sendHeld();
     }
 

@@ -1,5 +1,6 @@
 package dev.millrace.mqtt;
 
+import dev.millrace.mqtt.Unconfirmed.Gap;
 import dev.millrace.mqtt.Unconfirmed.Tail;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -15,6 +16,9 @@ final class Receipts {
     /** @param firstPlace that of the first of them */
     @SuppressWarnings("ArrayRecordComponent") // These are never compared.
     private record Sent(long[] fingerprints, Tail content, long firstPlace, long ping) {}
+
+    /** The places of the messages on either side. */
+    private record Skip(long before, long after) {}
 
     private final Feed feed;
     private final ArrayDeque<Sent> unconfirmed = new ArrayDeque<>();
@@ -33,13 +37,13 @@ final class Receipts {
     /** From this place on, no id is missing that a message could still come with. */
     private long runPlace;
 
-    /** From this place on, no id is missing at all. */
-    private long unbrokenPlace;
+    /** The latest stretches in which ids are missing, the newest first. It keeps one more than can be described. */
+    private final ArrayDeque<Skip> skips = new ArrayDeque<>();
 
     /** Until then, the ids may be random, and a gap shows nothing. */
     private boolean hasCountedUp;
 
-    /** Whether an earlier connection may have saved messages that this one has yet to see again. */
+    /** Whether an earlier connection may have saved messages that this one has yet to see again. A pause proves nothing, but a first send ends the resend. */
     private boolean lacksEarlier;
 
     Receipts(Feed feed) {
@@ -58,6 +62,10 @@ final class Receipts {
     /** How many of those the broker has confirmed. */
     long confirmedSends() {
         return sends - unconfirmed.size();
+    }
+
+    boolean lacksEarlier() {
+        return lacksEarlier;
     }
 
     void setLacksEarlier(boolean lacks) {
@@ -84,13 +92,19 @@ final class Receipts {
             boolean wereSkipped = areOneRun || (hasCountedUp && !(areMixed || wasLastResent || message.isResent()));
             hasCountedUp |= lastId > 0 && steps == 1;
             lastPlace += steps;
-            unbrokenPlace = lastId > 0 && steps == 1 ? unbrokenPlace : lastPlace;
+            if (lastId == 0 || steps != 1) {
+                skips.addFirst(new Skip(lastPlace - steps, lastPlace));
+                if (skips.size() > Unconfirmed.MOST_GAPS + 1) {
+                    skips.removeLast();
+                }
+            }
             if (lastId == 0 || Message.isBackwards(steps) || (steps > 1 && !wereSkipped)) {
                 runPlace = lastPlace;
             }
             heldPlace = at++ == 0 ? lastPlace : heldPlace;
             lastId = message.packetId();
             wasLastResent = message.isResent();
+            lacksEarlier &= message.isResent();
         }
     }
 
@@ -106,7 +120,22 @@ final class Receipts {
         }
         long firstPlace = unconfirmed.isEmpty() ? heldPlace : unconfirmed.getFirst().firstPlace;
         boolean isWhole = runPlace <= firstPlace && !lacksEarlier;
-        return new Unconfirmed(lastPlace - Math.max(firstPlace, isWhole ? runPlace : unbrokenPlace), isWhole, tails);
+        if (!isWhole) {
+            return new Unconfirmed(lastPlace - Math.max(firstPlace, skips.getFirst().after), false, tails, List.of());
+        } else if (lastPlace - firstPlace > Link.RECEIVE_MAXIMUM) {
+            // No broker is that far ahead of a message that it has yet to send.
+            return new Unconfirmed(lastPlace - firstPlace, true, tails, List.of());
+        }
+        List<Skip> within = skips.stream().filter(skip -> skip.after > firstPlace).toList();
+        boolean fits = within.size() <= Unconfirmed.MOST_GAPS;
+        return new Unconfirmed(
+                lastPlace - (fits ? firstPlace : skips.getLast().after),
+                fits,
+                tails,
+                within.stream()
+                        .limit(Unconfirmed.MOST_GAPS)
+                        .map(skip -> new Gap(lastPlace - skip.after + 1, lastPlace - skip.before - 1))
+                        .toList());
     }
 
     void sendAllButLast() {

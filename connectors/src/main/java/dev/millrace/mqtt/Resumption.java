@@ -40,13 +40,8 @@ final class Resumption {
         if (trustsIds) {
             List<Message> sorted = Resend.inTurn(messages, saved.lastId());
             int count = countByIds(sorted);
-            // If no id is missing now, one that seemed to be skipped may only have been late.
-            trustsIds = !saved.unconfirmed().hasGaps() || count == 0 || steps >= count;
-            if (trustsIds) {
-                // Once other messages come, the last saved one must have. Otherwise these ids may have been given out
-                // again.
-                return new Verdict(sorted, hasFoundLast || isOpen ? count : 0);
-            }
+            // Once other messages come, the last saved one must have. Otherwise these ids may have been given out again.
+            return new Verdict(sorted, hasFoundLast || isOpen ? count : 0);
         }
         isOpen = false;
         int count = countByContent(messages);
@@ -70,7 +65,8 @@ final class Resumption {
             lastId = message.packetId();
             boolean isSaved = message.isResent()
                     && !Message.isBackwards(step)
-                    && steps + stepsToLast <= saved.unconfirmed().reach();
+                    && steps + stepsToLast <= saved.unconfirmed().reach()
+                    && !saved.unconfirmed().lacks(stepsToLast);
             hasFoundLast = isSaved && isLast;
             isOpen = isSaved && !isLast;
             count += isSaved ? 1 : 0;
@@ -93,24 +89,24 @@ final class Resumption {
 
     /** Whether a saved message may be among those that follow the proven ones. */
     boolean leavesAny() {
-        return saved.receipt() == Receipt.HELD
-                && (!hasFoundLast || hasTwin || !saved.unconfirmed().isWhole());
+        return !saved.unconfirmed().isWhole() || (saved.receipt() == Receipt.HELD && (!hasFoundLast || hasTwin));
     }
 
     /** Of a resent message that is not proven to be saved, whether it may be. Its number counts such messages. */
     boolean doubts(Message message, long number) {
-        if (saved.receipt() == Receipt.SETTLED) {
-            return false;
-        } else if (!trustsIds && Message.contentIn(message.fingerprint()) == Message.contentIn(saved.last())) {
-            return true;
-        }
-        // Once half the ids have gone by, the broker has come round to those within the reach.
-        return leavesAny()
-                || (lastId == saved.lastId()
-                        && number < Message.MOST_ID / 2
-                        && saved.unconfirmed().reach() < Message.MOST_ID / 2
-                        && Message.stepsBetween(message.packetId(), saved.lastId())
-                                <= saved.unconfirmed().reach());
+        boolean isLikeLast = (message.fingerprint() == saved.last() && number < Message.MOST_ID / 2)
+                || (!trustsIds && Message.contentIn(message.fingerprint()) == Message.contentIn(saved.last()));
+        return leavesAny() || (isLikeLast && saved.receipt() != Receipt.SETTLED) || isBehindLast(message, number);
+    }
+
+    /** Of the same, whether its id is at or just before the last saved message's. */
+    boolean isBehindLast(Message message, long number) {
+        // Once half the ids have gone by, the broker has come round to those behind the last.
+        long reach = trustsIds ? Link.RECEIVE_MAXIMUM : saved.unconfirmed().reach();
+        return (trustsIds || lastId == saved.lastId())
+                && number < Message.MOST_ID / 2
+                && reach < Message.MOST_ID / 2
+                && Message.stepsBetween(message.packetId(), saved.lastId()) <= reach;
     }
 
     /** A broker that takes free ids, or numbers each connection afresh, gives out 1 first, and needs no more than may be in flight. */

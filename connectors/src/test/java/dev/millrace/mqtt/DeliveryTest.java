@@ -95,19 +95,27 @@ class DeliveryTest implements Delivery.Ledger {
 
     /** An id that is late looks like one that was skipped, and so does the gap between two random ones. */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aMessageWhoseIdLiesBetweenThoseOfSavedOnesIsNotPassedOver(boolean areRandom) {
+    @CsvSource({"false, false, true", "true, false, true", "false, true, false", "false, false, false"})
+    void aBrokerThatPausesLosesNothingAndRepeatsNothingUntold(boolean areRandom, boolean renumbers, boolean shuffles) {
         broker = new ModelBroker(random, 20, !areRandom);
         broker.takesRandomIds = areRandom;
-        broker.shuffles = broker.pauses = true;
+        broker.renumbers = renumbers;
+        broker.shuffles = shuffles;
+        broker.pauses = true;
         broker.mostInATake = 4;
         killsPerSave = 0.1;
         for (int burst = 0; burst < 3000; burst++) {
-            publish(1 + random.nextInt(30), false);
+            int count = 1 + random.nextInt(30);
+            saved.clear();
+            doubted = 0;
+            publish(count, false);
             drain();
-        }
 
-        assertThat(saved.stream().distinct().count()).isEqualTo(published);
+            assertThat(saved.stream().distinct().filter(number -> number >= published - count))
+                    .as("saved of burst %d", burst)
+                    .hasSize(count);
+            assertThat(saved.size() - count).as("repeats in burst %d", burst).isLessThanOrEqualTo(doubted);
+        }
     }
 
     /** Equal messages cannot be told apart, so only how many of each kind are saved counts. */
