@@ -6,6 +6,10 @@
 
 **Fix.** It also compiles, as a trial, the unchanged rules above a changed one, and refuses if any is now faulty. To excuse that refusal in the test would have left the alarm raised for good.
 
-**What is left.** A `CREATE OR REPLACE` of the query alone has no other rule's text at hand, and `apply` passes over a reader that asks for a backfill, since its trial would meet a real backfill's limits. Both are accepted, and `status` then names the alarm as outdated.
+**One trial.** That made three trials which could compile the same rules: for replacements, for unchanged readers and for sinks. There is now one, of the pending rules and all above them, which is made again only when
+another rule must start afresh. It leaves backfills out. A request that replaces one rule and creates many now compiles the new ones twice, as one with a sink already did.
+
+**What is left.** A `CREATE OR REPLACE` of the query alone has no other rule's text at hand. It is accepted, and `status` then names the alarm as outdated. The sequencer could ask `AlarmFit` of each stored alarm above it, with the traits of the new plan.
+That was not built, and `andSoIsTheSameEditInAStatementOfItsOwn` is marked.
 
 **Test.** `RulesAsCodeTest.anEditThatKeepsAnUnchangedAlarmFromClearingIsRefused`.

@@ -1,5 +1,7 @@
 package dev.millrace.simulator;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import dev.millrace.testkit.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.view.StatementResult;
@@ -427,6 +429,27 @@ class RulesAsCodeTest {
         apply("", rules.formatted(0, 1));
         assertThat(refusal("APPLY;" + rules.formatted(0, 8))).contains("could never clear");
         apply("", rules.formatted(1, 2));
+    }
+
+    @Test
+    void soIsOneOfARuleThatAsksForABackfill() {
+        String rules = "CREATE STREAM fresh (id BIGINT); CREATE QUERY base WITH (backfill = '1 minute') AS SELECT id"
+                + " FROM TUMBLE(fresh, accepted_at, INTERVAL '1' SECOND) GROUP BY window_end, id HAVING id > %d;"
+                + "CREATE ALARM a ON base RAISE WHEN id > 5";
+        apply("", rules.formatted(0));
+        assertThat(refusal("APPLY;" + rules.formatted(8))).contains("could never clear");
+        apply("", rules.formatted(1));
+    }
+
+    @Test
+    @KnownBug(value = "B4", shows = "Expecting code to raise a throwable")
+    void andSoIsTheSameEditInAStatementOfItsOwn() {
+        scene.sql(
+                0,
+                "CREATE QUERY low AS SELECT id FROM s; CREATE QUERY high AS SELECT id FROM low WHERE id > 0;"
+                        + "CREATE ALARM a ON high RAISE WHEN id > 5");
+        assertThatThrownBy(() -> scene.sql(0, "CREATE OR REPLACE QUERY high AS SELECT id FROM low WHERE id > 8"))
+                .hasMessageContaining("could never clear");
     }
 
     @Test

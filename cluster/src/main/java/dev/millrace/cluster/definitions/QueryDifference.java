@@ -1,5 +1,6 @@
 package dev.millrace.cluster.definitions;
 
+import org.jspecify.annotations.Nullable;
 import dev.millrace.cluster.sequencer.statements.Replacement;
 import dev.millrace.cluster.view.ApplyPlan;
 import dev.millrace.cluster.view.Caller;
@@ -70,8 +71,8 @@ final class QueryDifference {
     /** With the reason for each. */
     private final Map<String, String> afresh = new LinkedHashMap<>();
 
-    /** Of the pending rules, once a sink has needed one. */
-    private final Map<String, QueryPlan> newPlans = new HashMap<>();
+    /** See {@link #trial}. Null until it is needed, and again once another rule starts afresh. */
+    private @Nullable Map<String, Statement.CreateQuery> tried;
 
     QueryDifference(RuleSet all, Deployed deployed, StreamDifference streams, Caller caller) {
         this.deployed = deployed;
@@ -124,9 +125,9 @@ final class QueryDifference {
         for (List<String> stuck = irreplaceable(); !stuck.isEmpty(); stuck = irreplaceable()) {
             stuck.forEach(key -> afresh.put(key, "it cannot go on from the old definition"));
             stuck.forEach(key -> restartReadersOf(key, "must start afresh"));
+            tried = null;
         }
         checkForgetsNothing();
-        checkUnchangedReaders();
         addDrops(edits);
         for (Rule rule : inOrder()) {
             // After a DROP too, since OR REPLACE gives the stored results a longer retention.
@@ -234,7 +235,7 @@ final class QueryDifference {
         String key = name.key();
         QueryInfo query = live.get(key);
         if (pending.containsKey(key) && !isReplacement(key)) {
-            QueryPlan plan = Objects.requireNonNull(newPlans().get(key));
+            QueryPlan plan = Objects.requireNonNull(trial().get(key)).plan();
             return needsAlarm ? plan instanceof QueryPlan.Alarm : !(plan instanceof QueryPlan.Latest);
         }
         return query != null
@@ -244,17 +245,20 @@ final class QueryDifference {
                         : !query.registration().keepsLatestRows());
     }
 
-    private Map<String, QueryPlan> newPlans() {
-        if (newPlans.isEmpty()) {
-            tryOut(List.copyOf(inOrder()), statement -> {
+    /** What the pending rules, and the unchanged ones above them, compile to. It throws the first fault. */
+    private Map<String, Statement.CreateQuery> trial() {
+        if (tried == null) {
+            Map<String, Statement.CreateQuery> compiled = new LinkedHashMap<>();
+            tryOut(List.copyOf(inOrder(pendingAndTheirReaders())), statement -> {
                 if (statement instanceof Statement.RepeatQuery faulty) {
                     throw new MillraceException(ErrorCode.BAD_SQL, faulty.fault());
                 } else if (statement instanceof Statement.CreateQuery create) {
-                    newPlans.put(create.name().key(), create.plan());
+                    compiled.put(create.name().key(), create);
                 }
             });
+            tried = compiled;
         }
-        return newPlans;
+        return tried;
     }
 
     private boolean hasOtherColumns(Statement.CreateQuery create) {
@@ -298,13 +302,13 @@ final class QueryDifference {
                 .collect(Collectors.toSet());
     }
 
-    /** Compiles the rules after the streams' changes. */
+    /** Compiles the rules after the streams' changes. Their backfills are left out, or a trial would meet the limits of real ones. */
     private void tryOut(List<Rule> some, Consumer<Statement> action) {
         if (!some.isEmpty()) {
             Edits trial = new Edits();
             streams.addTo(trial);
-            some.forEach(rule ->
-                    rule.addTo(trial.statements, isReplacement(rule.name().key())));
+            some.forEach(rule -> rule.withoutBackfill()
+                    .addTo(trial.statements, isReplacement(rule.name().key())));
             Known known = deployed.known;
             trial.compiled(text -> SqlCompiler.compile(text, known::stream, known::results, known, action));
         }
@@ -331,27 +335,18 @@ final class QueryDifference {
     }
 
     /** A replacement can make an unchanged rule above it wrong, as when a new filter hides every row that would clear an alarm. */
-    private void checkUnchangedReaders() {
+    private Map<String, List<String>> pendingAndTheirReaders() {
         Map<String, List<String>> affected = new LinkedHashMap<>(pending);
         ArrayDeque<String> unvisited = new ArrayDeque<>(pending.keySet());
         while (!unvisited.isEmpty()) {
             for (QueryInfo reader : readers.of(unvisited.remove())) {
                 Rule rule = rules.get(reader.name().key());
-                // A trial of a backfill would meet the limits of a real one.
-                if (rule != null
-                        && !rule.asksForBackfill()
-                        && affected.putIfAbsent(rule.name().key(), inputsOf(rule)) == null) {
+                if (rule != null && affected.putIfAbsent(rule.name().key(), inputsOf(rule)) == null) {
                     unvisited.add(rule.name().key());
                 }
             }
         }
-        if (affected.size() > pending.size()) {
-            tryOut(List.copyOf(inOrder(affected)), statement -> {
-                if (statement instanceof Statement.RepeatQuery faulty) {
-                    throw new MillraceException(ErrorCode.BAD_SQL, faulty.fault());
-                }
-            });
-        }
+        return affected;
     }
 
     private void restartReadersOf(String input, String fate) {
@@ -380,25 +375,14 @@ final class QueryDifference {
         }
     }
 
-    /** Compiles the replacements, and what they need, to find those that the sequencer would refuse. */
+    /** The replacements that the sequencer would refuse. */
     private List<String> irreplaceable() {
         if (pending.keySet().stream().noneMatch(this::isReplacement)) {
             return List.of();
         }
         Set<String> inputs = pending.values().stream().flatMap(List::stream).collect(Collectors.toSet());
-        List<Rule> needed = inOrder().stream()
-                .filter(rule -> isReplacement(rule.name().key())
-                        || inputs.contains(rule.name().key()))
-                .toList();
-        List<Statement.CreateQuery> heirs = new ArrayList<>();
-        tryOut(needed, statement -> {
-            if (statement instanceof Statement.RepeatQuery faulty) {
-                throw new MillraceException(ErrorCode.BAD_SQL, faulty.fault());
-            } else if (statement instanceof Statement.CreateQuery create && create.replaces()) {
-                heirs.add(create);
-            }
-        });
-        return heirs.stream()
+        return trial().values().stream()
+                .filter(create -> create.replaces() && pending.containsKey(create.name().key()))
                 .filter(create -> !canReplace(create, inputs))
                 .map(create -> create.name().key())
                 .toList();

@@ -57,9 +57,16 @@ public record Rule(Kind kind, String head, Name name, String body, Splice.Origin
         return new MillraceException(code, "line " + origin.line() + ": " + cause);
     }
 
-    public boolean asksForBackfill() {
-        List<? extends Token> tokens = tokensOf(head + " " + body);
-        return withoutBackfill(tokens).size() < tokens.size();
+    /** With blanks in that option's place, so that a fault is found where it was written. */
+    public Rule withoutBackfill() {
+        List<? extends Token> tokens = tokensOf(body);
+        Set<Token> kept = new HashSet<>(withoutBackfill(tokens));
+        StringBuilder text = new StringBuilder(body);
+        tokens.stream()
+                .filter(token -> !kept.contains(token))
+                .forEach(token -> text.replace(
+                        token.getStartIndex(), token.getStopIndex() + 1, token.getText().replaceAll("[^\\n]", " ")));
+        return new Rule(kind, head, name, text.toString(), origin);
     }
 
     /** How a query's stored text compares, apart from layout, comments and its backfill. */
