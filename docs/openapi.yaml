@@ -71,6 +71,7 @@ paths:
         - $ref: "#/components/parameters/ProducerStriped"
         - $ref: "#/components/parameters/Prefer"
         - $ref: "#/components/parameters/Witness"
+        - {name: Cluster-Id, in: header, description: From the reply to an earlier request with a witness. Another cluster passes over the witness, schema: {type: string}}
         - {name: Request-Age, in: header, description: For how many milliseconds the rows have waited at their writer, schema: {type: integer, minimum: 0}}
         - name: Sent-Through
           in: header

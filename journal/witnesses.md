@@ -19,6 +19,9 @@ A rolled-back log resumes from an old tick at the present time, so the whole los
 A writer could forge a proof after any restart, but its role can already report a loss on each stream. Each break is told once. A reader's proof is told only to that reader, and only after that does it get a new witness.
 The proof gives notices and not `LossNamed`, which would void results that have been given since.
 
+**Another cluster's witness.** A writer that moved to another cluster could prove a loss there, with a time at which that one was down. So the reply to a witness names the cluster, and the writer sends the name back. The Java client begins
+with the witness 0 to learn it. The name in every ack would have cost the hot path, and a request of its own a round trip. A reader's cursor has no name, since its proof is told only to itself, and that cluster does lack the results after such a cursor.
+
 **`Whereabouts` stays.** It marks an original folder that is within reach, and so tells of the loss with no client at all. The witness does not replace that: `old-folders-lose-records-untold` writes with plain HTTP and subscribes afresh.
 
 **What is left, and why.** If no client that was answered in the lost stretch ever sends a witness, then every byte that reaches a node, from disk or network, is the same as after a stop of that length.

@@ -185,8 +185,8 @@ public final class Node implements Backend {
     }
 
     @Override
-    public CompletableFuture<Optional<Gap>> hearWitness(long acceptedAt) {
-        return onLoop(reply -> Witnesses.hear(parts.ticks, acceptedAt, reply));
+    public CompletableFuture<Witnesses.Verdict> hearWitness(long acceptedAt, @Nullable String givenBy) {
+        return onLoop(reply -> Witnesses.hear(parts.ticks, parts.consensus.clusterId().orElse(0), acceptedAt, givenBy, reply));
     }
 
     @Override

@@ -427,6 +427,7 @@ final class Call {
                 policy.retriesRefusals(),
                 isStriped,
                 writes ? dispatcher.witness().toSend(nowMs) : Witness.NONE,
+                dispatcher.witness().cluster(),
                 writes ? route.ageToTell(givenAtMs, nowMs) : 0);
     }
 

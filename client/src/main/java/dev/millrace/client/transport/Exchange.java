@@ -25,6 +25,7 @@ abstract class Exchange implements ConnectionPool.Waiter, Connection.Receiver {
     private int status;
     private @Nullable String nextNode;
     private @Nullable String lostSince;
+    private @Nullable String cluster;
     private @Nullable Future<?> timer;
     private boolean over;
 
@@ -74,6 +75,9 @@ abstract class Exchange implements ConnectionPool.Waiter, Connection.Receiver {
 
     /** Gives a successful reply to the witness that the request may have carried. */
     final void tell(Witness witness, Bytes replyBody) {
+        if (cluster != null) {
+            witness.onNamed(cluster);
+        }
         if (lostSince != null) {
             witness.onLoss(Long.parseLong(lostSince));
         }
@@ -114,6 +118,7 @@ abstract class Exchange implements ConnectionPool.Waiter, Connection.Receiver {
             node.onBacklog(backlogMs);
         }
         lostSince = head.headers().get(Hindsight.LOST_SINCE);
+        cluster = head.headers().get(Hindsight.CLUSTER);
     }
 
     @Override

@@ -40,10 +40,11 @@ public record Request(
      * @param waits it would send the request again after a 429
      * @param isStriped see {@link Stripes}
      * @param witness see {@link Witness}
+     * @param cluster the one that gave the witness
      * @param ageMs how long the request has waited, or 0 if that is not told
      */
-    record Habits(boolean follows, boolean waits, boolean isStriped, long witness, long ageMs) {
-        static final Habits NONE = new Habits(false, false, false, Witness.NONE, 0);
+    record Habits(boolean follows, boolean waits, boolean isStriped, long witness, @Nullable String cluster, long ageMs) {
+        static final Habits NONE = new Habits(false, false, false, Witness.NONE, null, 0);
     }
 
     public static final String SUBSCRIBE_PATH = "/v1/subscribe";
@@ -136,6 +137,9 @@ public record Request(
         }
         if (habits.witness() != Witness.NONE) {
             headers.add(Hindsight.WITNESS, Long.toString(habits.witness()));
+            if (habits.cluster() != null) {
+                headers.add(Hindsight.CLUSTER, habits.cluster());
+            }
         }
         if (habits.ageMs() > 0) {
             headers.add(Hindsight.AGE, Long.toString(habits.ageMs()));

@@ -1,5 +1,6 @@
 package dev.millrace.client.transport;
 
+import org.jspecify.annotations.Nullable;
 import dev.millrace.records.wire.Bytes;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
@@ -15,8 +16,11 @@ final class Witness {
     private static final long PAUSE_MS = 1000;
     private static final byte[] ACK_START = "{\"accepted\":".getBytes(StandardCharsets.US_ASCII);
 
-    private long newest = NONE;
-    private long heardAtMs;
+    /** It begins with a time that proves nothing, so that the first reply names the cluster. */
+    private long newest;
+
+    private long heardAtMs = Long.MIN_VALUE / 2;
+    private @Nullable String cluster;
     private long warnedOf = NONE;
 
     /** What a request that leaves now should carry. */
@@ -24,11 +28,25 @@ final class Witness {
         return nowMs - heardAtMs >= PAUSE_MS ? newest : NONE;
     }
 
+    /** The one that gave it, if a reply has said. */
+    @Nullable
+    String cluster() {
+        return cluster;
+    }
+
+    /** Call it before {@link #onReply}. Another cluster's times say nothing of this one's. */
+    void onNamed(String replying) {
+        if (cluster != null && !cluster.equals(replying)) {
+            newest = 0;
+        }
+        cluster = replying;
+    }
+
     /** After a pause, only the reply to a request that carried the witness may replace it. */
     void onReply(Bytes body, long sent, long nowMs) {
         long acceptedAt = acceptedAtIn(body);
         long owed = toSend(nowMs);
-        if (acceptedAt >= newest && (owed == NONE || owed == sent)) {
+        if (acceptedAt >= newest && (owed <= 0 || owed == sent)) {
             newest = acceptedAt;
             heardAtMs = nowMs;
         }

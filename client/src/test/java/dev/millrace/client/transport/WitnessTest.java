@@ -11,7 +11,7 @@ class WitnessTest {
 
     @Test
     void itIsSentOnlyAfterAPause() {
-        assertThat(witness.toSend(5_000)).isEqualTo(Witness.NONE);
+        assertThat(witness.toSend(5_000)).as("at first, to learn the cluster's name").isZero();
         witness.onReply(ack(70), Witness.NONE, 5_000);
         witness.onReply(ack(80), Witness.NONE, 5_900);
         witness.onReply(Bytes.of("{\"results\":[{\"starts_at\":90}]}".getBytes(UTF_8)), Witness.NONE, 6_000);
@@ -30,6 +30,18 @@ class WitnessTest {
         assertThat(witness.toSend(9_000)).as("after a log that is behind").isEqualTo(70);
         witness.onReply(ack(91), 70, 9_000);
         assertThat(witness.toSend(10_000)).isEqualTo(91);
+    }
+
+    @Test
+    void anotherClustersFirstReplyReplacesItEvenWithAnEarlierTime() {
+        witness.onNamed("a");
+        witness.onReply(ack(70), 0, 0);
+
+        witness.onNamed("b");
+        witness.onReply(ack(60), 70, 9_000);
+
+        assertThat(witness.toSend(10_000)).isEqualTo(60);
+        assertThat(witness.cluster()).isEqualTo("b");
     }
 
     private static Bytes ack(long acceptedAt) {

@@ -141,8 +141,8 @@ final class CheckedSession implements Session {
     }
 
     @Override
-    public CompletableFuture<Optional<Gap>> hearWitness(long acceptedAt) {
-        return checked(() -> node.hearWitness(acceptedAt), Role.INGEST);
+    public CompletableFuture<Witnesses.Verdict> hearWitness(long acceptedAt, @Nullable String givenBy) {
+        return checked(() -> node.hearWitness(acceptedAt, givenBy), Role.INGEST);
     }
 
     /** A protocol calls it only for a request whose roles it has checked. */

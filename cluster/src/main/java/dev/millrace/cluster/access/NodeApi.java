@@ -53,7 +53,7 @@ public interface NodeApi {
     void noteStripe(ProducerNumber number);
 
     /** Takes the last {@code accepted_at} that a writer was given. If this log never had that tick, it tells of the loss and gives its stretch. */
-    CompletableFuture<Optional<Gap>> hearWitness(long acceptedAt);
+    CompletableFuture<Witnesses.Verdict> hearWitness(long acceptedAt, @Nullable String givenBy);
 
     /**
      * Follows a step that comes before {@link #ingest}. If it is slow or refuses the records, they do not become late by that.

@@ -1,5 +1,6 @@
 package dev.millrace.server.http;
 
+import dev.millrace.cluster.access.Witnesses;
 import dev.millrace.cluster.access.Session;
 import dev.millrace.records.Ack;
 import dev.millrace.records.ErrorCode;
@@ -22,6 +23,7 @@ record RecordsEndpoint(Session node, String stream, boolean followsAdvice, Execu
     private static final AsciiString BACKLOG_MS = AsciiString.cached(AckReply.BACKLOG_MS);
     private static final AsciiString NEXT_NODE = AsciiString.cached(AckReply.NEXT_NODE);
     private static final AsciiString WITNESS = AsciiString.cached(Hindsight.WITNESS);
+    private static final AsciiString CLUSTER = AsciiString.cached(Hindsight.CLUSTER);
     private static final AsciiString AGE = AsciiString.cached(Hindsight.AGE);
     private static final AsciiString LOST_SINCE = AsciiString.cached(Hindsight.LOST_SINCE);
     private static final AsciiString STRIPED = AsciiString.cached(Pipelining.STRIPED);
@@ -44,7 +46,9 @@ record RecordsEndpoint(Session node, String stream, boolean followsAdvice, Execu
         }
         if (request.headers().contains(WITNESS)) {
             return endpoint.callFor(
-                    head, Requests.count(Hindsight.WITNESS, request.headers().get(WITNESS)));
+                    head,
+                    Requests.count(Hindsight.WITNESS, request.headers().get(WITNESS)),
+                    request.headers().get(CLUSTER));
         }
         Call call = endpoint.callFor(head);
         return !hasAge && !isStriped && IngestHead.statesOnlyNumbers(request.headers(), request.url())
@@ -59,21 +63,25 @@ record RecordsEndpoint(Session node, String stream, boolean followsAdvice, Execu
     }
 
     /** The writer gives up its witness once it has an ack, so that waits until the witness has been heard. */
-    private Call callFor(IngestHead head, long witness) {
+    private Call callFor(IngestHead head, long witness, @Nullable String givenBy) {
         return callOf(head, body -> {
             CompletableFuture<Ack> acked = ingest(head, body);
-            return acked.thenCompose(ack -> node.hearWitness(witness).exceptionally(failure -> {
+            return acked.thenCompose(ack -> node.hearWitness(witness, givenBy).exceptionally(failure -> {
                         throw new MillraceException(
                                 head.number() == null ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.UNAVAILABLE,
                                 "the records were saved, but the witness could not be checked");
                     }))
                     .handleAsync(
-                            (lost, failure) -> failure == null && lost.isPresent()
-                                    ? Reply.ok(acked.join())
-                                            .with(LOST_SINCE, lost.get().from())
-                                    : replyTo(head.number(), failure == null ? acked.join() : null, failure),
+                            (verdict, failure) -> failure == null
+                                    ? replyWith(head.number(), acked.join(), verdict)
+                                    : replyTo(head.number(), null, failure),
                             thread);
         });
+    }
+
+    private Reply replyWith(@Nullable ProducerNumber number, Ack ack, Witnesses.Verdict verdict) {
+        Reply.Whole reply = withAdvice(Reply.ok(ack), nextNodeFor(number)).with(CLUSTER, verdict.cluster());
+        return verdict.lost() == null ? reply : reply.with(LOST_SINCE, verdict.lost().from());
     }
 
     private Call callOf(IngestHead head, Function<Bytes, CompletableFuture<? extends Reply>> run) {
@@ -85,7 +93,7 @@ record RecordsEndpoint(Session node, String stream, boolean followsAdvice, Execu
     }
 
     private Reply replyTo(@Nullable ProducerNumber number, @Nullable Ack ack, @Nullable Throwable failure) {
-        String next = number == null ? null : node.nextNode(number, followsAdvice);
+        String next = nextNodeFor(number);
         if (ack != null && AckReply.canSay(ack)) {
             return new AckReply(ack, next, node.backlogMs());
         }
@@ -93,6 +101,14 @@ record RecordsEndpoint(Session node, String stream, boolean followsAdvice, Execu
                 ? Reply.ok(ack)
                 : Reply.error(Reply.refusalIn(Objects.requireNonNull(failure))
                         .orElseThrow(() -> new CompletionException(failure)));
+        return withAdvice(reply, next);
+    }
+
+    private @Nullable String nextNodeFor(@Nullable ProducerNumber number) {
+        return number == null ? null : node.nextNode(number, followsAdvice);
+    }
+
+    private Reply.Whole withAdvice(Reply.Whole reply, @Nullable String next) {
         return (next == null ? reply : reply.with(NEXT_NODE, next)).with(BACKLOG_MS, node.backlogMs());
     }
 }

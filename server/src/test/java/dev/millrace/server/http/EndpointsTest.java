@@ -68,6 +68,13 @@ class EndpointsTest extends HttpFixture {
     }
 
     @Test
+    void theReplyToAWitnessNamesTheCluster() throws Exception {
+        client.request(INGEST, "k\n1\n", CSV, "Witness: 5", "Cluster-Id: c2");
+        node.ingests.take().ack().complete(ACK);
+        assertThat(client.read().headers()).containsEntry("cluster-id", "c2");
+    }
+
+    @Test
     void aRequestMayNameTheNumberThatItFollows() throws Exception {
         client.request(INGEST, "k\n1\n", CSV, "Producer-Id: p", "Producer-Seq: 7", "Producer-After: 5");
         assertIngests(RecordFormat.CSV, 7, new Condition.After(5, null, null));

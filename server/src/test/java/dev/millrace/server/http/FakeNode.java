@@ -1,5 +1,6 @@
 package dev.millrace.server.http;
 
+import dev.millrace.cluster.access.Witnesses;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -367,8 +368,8 @@ final class FakeNode implements Session, Gate {
     }
 
     @Override
-    public CompletableFuture<Optional<Gap>> hearWitness(long acceptedAt) {
-        return CompletableFuture.completedFuture(Optional.empty());
+    public CompletableFuture<Witnesses.Verdict> hearWitness(long acceptedAt, @Nullable String givenBy) {
+        return CompletableFuture.completedFuture(new Witnesses.Verdict(null, givenBy == null ? "c1" : givenBy));
     }
 
     @Override

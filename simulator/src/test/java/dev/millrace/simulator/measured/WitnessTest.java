@@ -1,5 +1,7 @@
 package dev.millrace.simulator.measured;
 
+import org.jspecify.annotations.Nullable;
+import dev.millrace.cluster.access.Witnesses;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.delivery.Cursor;
@@ -41,10 +43,10 @@ final class WitnessTest {
         long lostAt = stopAll() + STOP_MS / 2;
         List<ResultLine> live = desk.follow(new Cursor("plain", 0L));
         for (int writer = 0; writer < 3; writer++) {
-            assertThat(desk.await(desk.nextNode().hearWitness(lostAt + writer))).isPresent();
+            assertThat(hear(lostAt + writer, null).lost()).isNotNull();
         }
         desk.restartFromCheckpoints();
-        assertThat(desk.await(desk.nextNode().hearWitness(lostAt))).isPresent();
+        assertThat(hear(lostAt, null).lost()).isNotNull();
 
         assertThat(lossesIn(live, "plain")).singleElement().matches(told -> told.covers(lostAt));
         assertThat(desk.view(0).sourceLosses().all()).hasSize(2);
@@ -63,10 +65,20 @@ final class WitnessTest {
                 .toList();
 
         for (long witness : List.of(acceptedAt, witnesses.get(witnesses.size() - 1), lastTick - 1, firstTick - 1)) {
-            assertThat(desk.await(desk.nextNode().hearWitness(witness))).isEmpty();
+            assertThat(hear(witness, null).lost()).isNull();
             assertThat(lossesIn(desk.follow(new Cursor("low", 0L).withWitness(witness)), "low"))
                     .isEmpty();
         }
+    }
+
+    @Test
+    void anotherClustersWitnessProvesNothing() {
+        String own = hear(0, null).cluster();
+        long stoppedAt = stopAll() + STOP_MS / 2;
+
+        assertThat(hear(stoppedAt, "another")).isEqualTo(new Witnesses.Verdict(null, own));
+        assertThat(desk.view(0).sourceLosses().all()).isEmpty();
+        assertThat(hear(stoppedAt, own).lost()).isNotNull();
     }
 
     /** As after a snapshot of running machines, whose clocks are put right later. */
@@ -78,6 +90,10 @@ final class WitnessTest {
 
         desk.world.runFor(STOP_MS + 1_000);
         assertThat(lines).anyMatch(WitnessTest::hasWitness);
+    }
+
+    private Witnesses.Verdict hear(long witness, @Nullable String givenBy) {
+        return desk.await(desk.nextNode().hearWitness(witness, givenBy));
     }
 
     /** Gives the time of the last tick before the stop. */
