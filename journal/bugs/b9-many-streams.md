@@ -48,6 +48,10 @@ With the table's rows gone, that cluster's live heap was 342 MB of 1 GiB, where 
 
 While the stall of 10,000 served streams lasts, every node still applies several changes a second for each. A node that has too little CPU for that keeps the stall going. One change for all streams would end it.
 
+That was weighed and not built. A change that only lists the streams would save the encoding, 7% of the profile, and each node would still apply it to each stream's `Spells`. To save that, streams must share one record of holds and marks,
+and leave it when their own differs: for a source that is awaited, a hold that is cut, a replay, or evidence that one is keeping up. Shards, derived streams, backfills and the snapshot all read those for each stream.
+`ManyStreamsTest.aStallOfAllStreamsIsLoggedOnce` is marked, and counts 526 changes for 100 streams.
+
 **What is left.** The view keeps 256 stalls for each stream, which no share counts. For 10,000 streams that were all in use through so many, that works out at about 150 MB.
 
 **Tests.** `ManyStreamsTest` and `IndexedTickTest`.

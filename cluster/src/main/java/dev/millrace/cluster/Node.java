@@ -35,7 +35,6 @@ import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Token;
 import dev.millrace.engine.Lookup;
-import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Holds;
 import dev.millrace.records.Ack;
 import dev.millrace.records.Name;
@@ -46,7 +45,6 @@ import dev.millrace.records.wire.Bytes;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -186,7 +184,8 @@ public final class Node implements Backend {
 
     @Override
     public CompletableFuture<Witnesses.Verdict> hearWitness(long acceptedAt, @Nullable String givenBy) {
-        return onLoop(reply -> Witnesses.hear(parts.ticks, parts.consensus.clusterId().orElse(0), acceptedAt, givenBy, reply));
+        return onLoop(reply ->
+                Witnesses.hear(parts.ticks, parts.consensus.clusterId().orElse(0), acceptedAt, givenBy, reply));
     }
 
     @Override

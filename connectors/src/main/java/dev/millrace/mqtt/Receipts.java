@@ -126,7 +126,8 @@ final class Receipts {
             // No broker is that far ahead of a message that it has yet to send.
             return new Unconfirmed(lastPlace - firstPlace, true, tails, List.of());
         }
-        List<Skip> within = skips.stream().filter(skip -> skip.after > firstPlace).toList();
+        List<Skip> within =
+                skips.stream().filter(skip -> skip.after > firstPlace).toList();
         boolean fits = within.size() <= Unconfirmed.MOST_GAPS;
         return new Unconfirmed(
                 lastPlace - (fits ? firstPlace : skips.getLast().after),

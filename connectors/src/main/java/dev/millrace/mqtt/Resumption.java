@@ -40,7 +40,8 @@ final class Resumption {
         if (trustsIds) {
             List<Message> sorted = Resend.inTurn(messages, saved.lastId());
             int count = countByIds(sorted);
-            // Once other messages come, the last saved one must have. Otherwise these ids may have been given out again.
+            // Once other messages come, the last saved one must have. Otherwise these ids may have been given out
+            // again.
             return new Verdict(sorted, hasFoundLast || isOpen ? count : 0);
         }
         isOpen = false;

@@ -1,9 +1,9 @@
 package dev.millrace.mqtt;
 
-import java.util.stream.Stream;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The saved messages that the broker may send again, described in the little room that a position has. A broker reads acknowledgments in

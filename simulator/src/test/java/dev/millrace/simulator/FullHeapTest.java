@@ -1,11 +1,11 @@
 package dev.millrace.simulator;
 
-import dev.millrace.cluster.runtime.MemoryUse;
-import dev.millrace.cluster.runtime.MemoryAccount;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.Node;
 import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.cluster.runtime.MemoryAccount;
+import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.runtime.Work;
 import dev.millrace.cluster.status.ClusterStatus;
 import dev.millrace.cluster.tables.TableVersion;
@@ -70,7 +70,9 @@ class FullHeapTest {
         scene.sql(0, LargeStateTest.WIDE);
         scene.await(LargeStateTest.load(scene, 0, LargeStateTest.keys(0, 40_000)));
         scene.await(LargeStateTest.load(
-                scene, 0, "k,c1\n" + IntStream.range(0, 25_000).mapToObj(k -> k + ",1\n").collect(Collectors.joining())));
+                scene,
+                0,
+                "k,c1\n" + IntStream.range(0, 25_000).mapToObj(k -> k + ",1\n").collect(Collectors.joining())));
         scene.world.runFor(2000);
         MemoryAccount.Share tables = scene.machine(0).memory().share(MemoryUse.TABLES);
         assertThat(tables.usedBytes()).isGreaterThan(130L * MIB);

@@ -1,12 +1,12 @@
 package dev.millrace.simulator;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import dev.millrace.testkit.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.sql.syntax.RuleSet;
+import dev.millrace.testkit.KnownBug;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;

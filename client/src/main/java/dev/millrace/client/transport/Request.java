@@ -43,7 +43,13 @@ public record Request(
      * @param cluster the one that gave the witness
      * @param ageMs how long the request has waited, or 0 if that is not told
      */
-    record Habits(boolean follows, boolean waits, boolean isStriped, long witness, @Nullable String cluster, long ageMs) {
+    record Habits(
+            boolean follows,
+            boolean waits,
+            boolean isStriped,
+            long witness,
+            @Nullable String cluster,
+            long ageMs) {
         static final Habits NONE = new Habits(false, false, false, Witness.NONE, null, 0);
     }
 

@@ -1,10 +1,10 @@
 package dev.millrace.client.transport;
 
-import org.jspecify.annotations.Nullable;
 import dev.millrace.records.wire.Bytes;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The newest {@code accepted_at} that one thread's writers have been given. A cluster whose disks were rolled back can tell by it. No rollback

@@ -11,7 +11,9 @@ class WitnessTest {
 
     @Test
     void itIsSentOnlyAfterAPause() {
-        assertThat(witness.toSend(5_000)).as("at first, to learn the cluster's name").isZero();
+        assertThat(witness.toSend(5_000))
+                .as("at first, to learn the cluster's name")
+                .isZero();
         witness.onReply(ack(70), Witness.NONE, 5_000);
         witness.onReply(ack(80), Witness.NONE, 5_900);
         witness.onReply(Bytes.of("{\"results\":[{\"starts_at\":90}]}".getBytes(UTF_8)), Witness.NONE, 6_000);

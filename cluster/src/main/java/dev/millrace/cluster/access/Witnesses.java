@@ -1,6 +1,5 @@
 package dev.millrace.cluster.access;
 
-import org.jspecify.annotations.Nullable;
 import dev.millrace.cluster.ticks.TickLink;
 import dev.millrace.cluster.view.Outcome;
 import dev.millrace.cluster.view.Submission;
@@ -9,6 +8,7 @@ import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import java.util.HexFormat;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Holds a writer's last {@code accepted_at} against the log. Only one that proves a loss goes to the sequencer. */
 public final class Witnesses {

@@ -1,6 +1,5 @@
 package dev.millrace.cluster.definitions;
 
-import org.jspecify.annotations.Nullable;
 import dev.millrace.cluster.sequencer.statements.Replacement;
 import dev.millrace.cluster.view.ApplyPlan;
 import dev.millrace.cluster.view.Caller;
@@ -36,6 +35,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The part of a {@link Difference} that is about queries and alarms. One whose text has changed is replaced if it can be. Otherwise it
@@ -382,7 +382,8 @@ final class QueryDifference {
         }
         Set<String> inputs = pending.values().stream().flatMap(List::stream).collect(Collectors.toSet());
         return trial().values().stream()
-                .filter(create -> create.replaces() && pending.containsKey(create.name().key()))
+                .filter(create ->
+                        create.replaces() && pending.containsKey(create.name().key()))
                 .filter(create -> !canReplace(create, inputs))
                 .map(create -> create.name().key())
                 .toList();

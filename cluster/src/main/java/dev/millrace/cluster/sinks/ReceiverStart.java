@@ -39,7 +39,8 @@ final class ReceiverStart {
                 if (token == JsonToken.VALUE_STRING
                         && status.getParsingContext().getNestingDepth() == 1
                         && "uptime".equals(status.currentName())) {
-                    startedAt = OffsetDateTime.parse(status.getText()).toInstant().toEpochMilli();
+                    startedAt =
+                            OffsetDateTime.parse(status.getText()).toInstant().toEpochMilli();
                 }
             }
         } catch (IOException e) {

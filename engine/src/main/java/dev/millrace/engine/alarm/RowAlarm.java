@@ -1,7 +1,5 @@
 package dev.millrace.engine.alarm;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
 import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.time.Stretches;
 import dev.millrace.engine.time.WindowGrid;
@@ -12,6 +10,8 @@ import dev.millrace.sql.plan.AlarmRule;
 import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.sql.plan.Rhythm;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;

@@ -31,7 +31,8 @@ final class Pages<A> {
 
     /** Shares its pages, but for a short last one. */
     Pages<A> grownTo(int rows) {
-        Pages<A> grown = new Pages<>(Math.max(rows, capacity), Arrays.copyOf(all, countFor(Math.max(rows, capacity))), newPage);
+        Pages<A> grown =
+                new Pages<>(Math.max(rows, capacity), Arrays.copyOf(all, countFor(Math.max(rows, capacity))), newPage);
         grown.madeRows = madeRows;
         int last = all.length - 1;
         if (last >= 0 && all[last] != null && grown.rowsIn(last) > rowsIn(last)) {

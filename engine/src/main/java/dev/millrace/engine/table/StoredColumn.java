@@ -230,7 +230,9 @@ final class StoredColumn {
     }
 
     private int[] placesOf(int[] rows, int count) {
-        return survivors == null ? rows : Arrays.stream(rows, 0, count).map(survivors::placeOf).toArray();
+        return survivors == null
+                ? rows
+                : Arrays.stream(rows, 0, count).map(survivors::placeOf).toArray();
     }
 
     private boolean flagAt(int place) {

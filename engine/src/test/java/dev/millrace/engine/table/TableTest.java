@@ -1,8 +1,5 @@
 package dev.millrace.engine.table;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,7 +12,10 @@ import dev.millrace.records.encoding.RowsWriter;
 import dev.millrace.records.wire.Bytes;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
@@ -82,7 +82,8 @@ class TableTest {
         }
 
         assertThat(values.keySet()).anyMatch(Table::isPacked).anyMatch(value -> !value.isPacked());
-        values.forEach((value, rows) -> assertThat(valuesByKey(value, rows.length)).isEqualTo(rows));
+        values.forEach(
+                (value, rows) -> assertThat(valuesByKey(value, rows.length)).isEqualTo(rows));
     }
 
     @Test

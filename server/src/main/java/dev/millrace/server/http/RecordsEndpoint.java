@@ -1,7 +1,7 @@
 package dev.millrace.server.http;
 
-import dev.millrace.cluster.access.Witnesses;
 import dev.millrace.cluster.access.Session;
+import dev.millrace.cluster.access.Witnesses;
 import dev.millrace.records.Ack;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Hindsight;
@@ -81,7 +81,9 @@ record RecordsEndpoint(Session node, String stream, boolean followsAdvice, Execu
 
     private Reply replyWith(@Nullable ProducerNumber number, Ack ack, Witnesses.Verdict verdict) {
         Reply.Whole reply = withAdvice(Reply.ok(ack), nextNodeFor(number)).with(CLUSTER, verdict.cluster());
-        return verdict.lost() == null ? reply : reply.with(LOST_SINCE, verdict.lost().from());
+        return verdict.lost() == null
+                ? reply
+                : reply.with(LOST_SINCE, verdict.lost().from());
     }
 
     private Call callOf(IngestHead head, Function<Bytes, CompletableFuture<? extends Reply>> run) {

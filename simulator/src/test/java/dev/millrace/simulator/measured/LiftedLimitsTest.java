@@ -39,7 +39,8 @@ final class LiftedLimitsTest {
     /** It would keep no row to join again. */
     @Test
     void anAggregateOfALimitCannotBeHeldOverRows() {
-        assertThatThrownBy(() -> changesAfter("AVG(v) > MAX(hi)", 200)).hasMessageContaining("leave out the aggregates");
+        assertThatThrownBy(() -> changesAfter("AVG(v) > MAX(hi)", 200))
+                .hasMessageContaining("leave out the aggregates");
     }
 
     @Test

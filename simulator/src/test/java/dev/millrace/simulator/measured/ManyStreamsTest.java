@@ -2,12 +2,17 @@ package dev.millrace.simulator.measured;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.cluster.Node;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Spells;
+import dev.millrace.testkit.KnownBug;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** A stall makes changes for every stream in use. Only the shards that read a stream pay for those. */
@@ -70,6 +75,25 @@ final class ManyStreamsTest {
         }
 
         assertThat(spells().markedTimers()).hasSize(1);
+    }
+
+    @Test
+    @KnownBug(value = "B9", shows = "the changes that a stall logs")
+    void aStallOfAllStreamsIsLoggedOnce() {
+        desk.sql(forEachStream("CREATE STREAM s%1$d " + COLUMNS));
+        feedEachStream();
+        Ticks ticks = ((Node) desk.nextNode()).ticks();
+        long before = ticks.view().tickIndex();
+        stall(3_000);
+        desk.world.runFor(1_000);
+
+        assertThat(LongStream.rangeClosed(before + 1, ticks.view().tickIndex())
+                        .map(index -> Objects.requireNonNull(ticks.recent(index))
+                                .changes()
+                                .size())
+                        .sum())
+                .as("the changes that a stall logs")
+                .isLessThan(STREAMS);
     }
 
     private Spells spells() {

@@ -11,6 +11,7 @@ import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.fleet.Host;
 import dev.millrace.simulator.fleet.Shape;
+import dev.millrace.testkit.KnownBug;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -162,6 +163,24 @@ final class SilentNodeTest {
                     .hasSize(rowsWait ? 1 : 0)
                     .allMatch(notice -> notice.covers(pausedAt + 100) && notice.covers(pausedAt + pauseMs));
         }
+    }
+
+    @Test
+    @KnownBug(value = "W99", shows = "the windows after it woke")
+    void aNodeThatWakesMarksNothingForAProducerThatHasLeftIt() {
+        begin(3, false);
+        send(silent, "p", sequence++);
+        desk.world.after(untilPauseMs() + 1, () -> {
+            send(silent, "p", sequence);
+            desk.world.after(100, () -> desk.world.every(100, () -> send(well, "p", sequence++)));
+        });
+        long wokeAt = pauseInMidWindow(26_000) + 26_000;
+        desk.world.runFor(6_000);
+
+        assertThat(windowsAfter(wokeAt - 5_000))
+                .as("the windows after it woke")
+                .isNotEmpty()
+                .noneMatch(ResultLine.Window::gap);
     }
 
     private void watchFirstMarkOf(String stream) {

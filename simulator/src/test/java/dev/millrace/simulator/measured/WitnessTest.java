@@ -1,15 +1,15 @@
 package dev.millrace.simulator.measured;
 
-import org.jspecify.annotations.Nullable;
-import dev.millrace.cluster.access.Witnesses;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.cluster.access.Witnesses;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.records.Notice;
 import dev.millrace.simulator.fleet.Host;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** To the nodes, a rollback of all disks is a stop. Only a client that was answered meanwhile differs, so these tests play that client. */

@@ -1,7 +1,7 @@
 package dev.millrace.sql.plan;
 
-import java.util.ArrayList;
 import dev.millrace.records.ColumnType;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -31,7 +31,8 @@ public final class AlarmFit {
 
     /** Whether it has a hold that only rows can keep up, so that each window without one would break it. */
     public boolean needsRowsToHold() {
-        return triggers().anyMatch(trigger -> trigger.holdMs() > 0 && (!emptyMayMeet(trigger) || isEmptyInDoubt(trigger)));
+        return triggers()
+                .anyMatch(trigger -> trigger.holdMs() > 0 && (!emptyMayMeet(trigger) || isEmptyInDoubt(trigger)));
     }
 
     /** Its verdict on an empty window rests on a constant that only the engine can work out. */

@@ -1,11 +1,11 @@
 package dev.millrace.sql.plan;
 
-import java.util.Set;
 import dev.millrace.records.ColumnType;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.DoubleBinaryOperator;
 
@@ -35,7 +35,8 @@ final class Constants {
         if (!(expr instanceof Expr.Call call) || call.operator() == Operator.LOOKUP) {
             return false;
         }
-        return (!LEFT_TO_TRUTH.contains(call.operator()) && call.operands().stream().allMatch(Literals::isLiteral))
+        return (!LEFT_TO_TRUTH.contains(call.operator())
+                        && call.operands().stream().allMatch(Literals::isLiteral))
                 || call.operands().stream().anyMatch(Constants::hasClosedCall);
     }
 
@@ -115,7 +116,11 @@ final class Constants {
                 numberIn(last).signum() == 0
                         ? nullOf(call)
                         : computed(call, BigDecimal::remainder, (one, other) -> one % other);
-            case POWER -> realOf(call, StrictMath.pow(numberIn(first).doubleValue(), numberIn(last).doubleValue()));
+            case POWER ->
+                realOf(
+                        call,
+                        StrictMath.pow(
+                                numberIn(first).doubleValue(), numberIn(last).doubleValue()));
             case SQRT -> realOf(call, Math.sqrt(numberIn(first).doubleValue()));
             case ABS -> numberIn(first).signum() >= 0 ? first : call;
             case ROUND, FLOOR, CEIL, NEGATE -> numberIn(first).signum() == 0 ? first : call;

@@ -143,8 +143,7 @@ public record Rhythm(Kind kind, Cadence windows, Cadence grid, int stampColumn) 
 
     private static boolean hasEveryEndOf(Cadence fine, Cadence coarse) {
         boolean keepsOffset = coarse.timing().isMonthly();
-        return divides(fine, coarse)
-                || divides(onPresentClock(fine, keepsOffset), onPresentClock(coarse, keepsOffset));
+        return divides(fine, coarse) || divides(onPresentClock(fine, keepsOffset), onPresentClock(coarse, keepsOffset));
     }
 
     private static boolean divides(Cadence fine, Cadence coarse) {

@@ -1,12 +1,12 @@
 package dev.millrace.sql.plan;
 
-import java.util.stream.Stream;
 import dev.millrace.records.ColumnType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param picksTimes a test under it reads a time, so its author may have chosen which windows have rows
  * @param sparseColumns those that a LEFT JOIN leaves NULL in some windows, since its right side has none that end there
  */
-public record RowTraits(Rhythm rhythm, Screen screen, boolean skipsWindows, boolean picksTimes, List<Integer> sparseColumns) {
+public record RowTraits(
+        Rhythm rhythm, Screen screen, boolean skipsWindows, boolean picksTimes, List<Integer> sparseColumns) {
     private RowTraits(Rhythm rhythm, Screen screen) {
         this(rhythm, screen, false, false, List.of());
     }
@@ -41,7 +42,12 @@ public record RowTraits(Rhythm rhythm, Screen screen, boolean skipsWindows, bool
                         .map(plan.outputs()::indexOf)
                         .toList()
                 : List.of();
-        return new RowTraits(Rhythm.of(plan, read.rhythm), Screen.of(plan, read.screen), false, read.picksTimes || picksTimes(plan), sparse);
+        return new RowTraits(
+                Rhythm.of(plan, read.rhythm),
+                Screen.of(plan, read.screen),
+                false,
+                read.picksTimes || picksTimes(plan),
+                sparse);
     }
 
     private static boolean picksTimes(QueryPlan plan) {

@@ -126,9 +126,13 @@ final class Derivations {
         List<RowTraits> sides = traitsOfInputs();
         return sides.stream().anyMatch(RowTraits::picksTimes)
                 || IntStream.range(1, sides.size())
-                        .allMatch(side -> sides.get(0).rhythm().endsWherever(sides.get(side).rhythm())
+                        .allMatch(side -> sides.get(0)
+                                        .rhythm()
+                                        .endsWherever(sides.get(side).rhythm())
                                 && (joins.get(side - 1).isOuter()
-                                        || sides.get(side).rhythm().endsWherever(sides.get(0).rhythm())));
+                                        || sides.get(side)
+                                                .rhythm()
+                                                .endsWherever(sides.get(0).rhythm())));
     }
 
     Origin origin(List<JoinContext> tableJoins, boolean hasOwnWindow, Token place) {

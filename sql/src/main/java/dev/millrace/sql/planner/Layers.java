@@ -1,7 +1,5 @@
 package dev.millrace.sql.planner;
 
-import dev.millrace.sql.syntax.SqlParser;
-import org.antlr.v4.runtime.tree.Trees;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
@@ -21,6 +19,7 @@ import dev.millrace.sql.plan.RowTraits;
 import dev.millrace.sql.plan.StoredPlan;
 import dev.millrace.sql.syntax.ForeignJoins;
 import dev.millrace.sql.syntax.SqlErrors;
+import dev.millrace.sql.syntax.SqlParser;
 import dev.millrace.sql.syntax.SqlParser.AlarmContext;
 import dev.millrace.sql.syntax.SqlParser.JoinContext;
 import dev.millrace.sql.syntax.SqlParser.NameContext;
@@ -45,6 +44,7 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.antlr.v4.runtime.Token;
+import org.antlr.v4.runtime.tree.Trees;
 import org.jspecify.annotations.Nullable;
 
 /** Plans one statement's query, and the subqueries under it. Each of those becomes a query of its own, named by what it computes. */

@@ -1,7 +1,7 @@
 package dev.millrace.sql.syntax;
 
-import dev.millrace.sql.syntax.SqlParser.JoinContext;
 import dev.millrace.records.MillraceException;
+import dev.millrace.sql.syntax.SqlParser.JoinContext;
 import dev.millrace.sql.syntax.SqlParser.NameContext;
 import dev.millrace.sql.syntax.SqlParser.ReferenceContext;
 import java.util.Set;
@@ -42,7 +42,10 @@ public final class ForeignJoins {
         ParserRuleContext query = alias.getParent();
         // The one dialect that has an LT JOIN has no USING.
         boolean isLeftTable = Tokens.keyword(alias.start).equals("LT") && next.on == null;
-        if (isKind(alias.start) && !isLeftTable && query.getToken(SqlLexer.AS, 0) == null && !isQualifierIn(query, alias)) {
+        if (isKind(alias.start)
+                && !isLeftTable
+                && query.getToken(SqlLexer.AS, 0) == null
+                && !isQualifierIn(query, alias)) {
             throw refusal(alias.start);
         }
     }

@@ -65,7 +65,9 @@ public record Rule(Kind kind, String head, Name name, String body, Splice.Origin
         tokens.stream()
                 .filter(token -> !kept.contains(token))
                 .forEach(token -> text.replace(
-                        token.getStartIndex(), token.getStopIndex() + 1, token.getText().replaceAll("[^\\n]", " ")));
+                        token.getStartIndex(),
+                        token.getStopIndex() + 1,
+                        token.getText().replaceAll("[^\\n]", " ")));
         return new Rule(kind, head, name, text.toString(), origin);
     }
 

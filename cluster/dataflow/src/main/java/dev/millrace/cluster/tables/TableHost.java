@@ -1,6 +1,5 @@
 package dev.millrace.cluster.tables;
 
-import dev.millrace.records.wire.Bytes;
 import dev.millrace.cluster.coverage.BatchRef;
 import dev.millrace.cluster.fold.TableSource;
 import dev.millrace.cluster.log.Log;
@@ -23,6 +22,7 @@ import dev.millrace.engine.table.Table;
 import dev.millrace.engine.table.Tables;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
+import dev.millrace.records.wire.Bytes;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -1,7 +1,5 @@
 package dev.millrace.cluster.tables;
 
-import dev.millrace.cluster.ticks.WindowsClaim;
-import dev.millrace.records.wire.Bytes;
 import dev.millrace.cluster.log.batches.BatchSource;
 import dev.millrace.cluster.log.history.TickHistory;
 import dev.millrace.cluster.runtime.Environment;
@@ -13,6 +11,7 @@ import dev.millrace.cluster.runtime.Piece;
 import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.storage.FileFetch;
 import dev.millrace.cluster.ticks.Ticks;
+import dev.millrace.cluster.ticks.WindowsClaim;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.StreamInfo;
@@ -21,6 +20,7 @@ import dev.millrace.cluster.view.Tick;
 import dev.millrace.engine.table.Table;
 import dev.millrace.engine.table.TableChange;
 import dev.millrace.engine.table.TableSizes;
+import dev.millrace.records.wire.Bytes;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -409,12 +409,13 @@ final class TableReplica {
     private void pack() {
         busy = true;
         Table before = table;
-        writer.<@Nullable Table>submit(() -> LargeArrays.tryToMake("a table's column", before::packedFurther), packed -> {
-            mayPackAtMs = nowMs() + (packed == null ? NO_MEMORY_RETRY_MS : PACKING_GAP_MS);
-            table = packed == null ? before : packed;
-            leanBytes = Math.min(leanBytes, table.retainedBytes());
-            resume();
-        });
+        writer.<@Nullable Table>submit(
+                () -> LargeArrays.tryToMake("a table's column", before::packedFurther), packed -> {
+                    mayPackAtMs = nowMs() + (packed == null ? NO_MEMORY_RETRY_MS : PACKING_GAP_MS);
+                    table = packed == null ? before : packed;
+                    leanBytes = Math.min(leanBytes, table.retainedBytes());
+                    resume();
+                });
     }
 
     private static Table applied(Table before, List<TableChange> changes) {

@@ -1,6 +1,5 @@
 package dev.millrace.cluster.sequencer;
 
-import dev.millrace.records.MillraceException;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.ticks.Envelope;
 import dev.millrace.cluster.ticks.WindowsClaim;
@@ -14,6 +13,7 @@ import dev.millrace.engine.table.TableSizes;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
+import dev.millrace.records.MillraceException;
 import dev.millrace.records.encoding.RowsReader;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +21,6 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /**
  * Entry nodes do not know of each other's loads, which may each fit and together not. The leader sees them all, and proposes a refusal
@@ -63,7 +62,8 @@ final class TableLoads {
     /** Gives what to propose for the tick of this time. */
     Envelope judge(Envelope envelope, long time) {
         if (envelope.submission() instanceof Submission.UpdatingBatch updates) {
-            return judgeLoad(with(updates.synced(), envelope), bytesOf(updates.synced().batch()), true, time);
+            return judgeLoad(
+                    with(updates.synced(), envelope), bytesOf(updates.synced().batch()), true, time);
         } else if (envelope.submission() instanceof Submission.SyncedBatch synced) {
             return judgeLoad(envelope, bytesOf(synced.batch()), false, time);
         } else if (envelope.submission() instanceof Submission.Definitions request

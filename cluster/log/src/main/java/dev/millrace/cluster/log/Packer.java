@@ -104,7 +104,17 @@ final class Packer {
         }
 
         ClosedBatch asUpdates() {
-            return new ClosedBatch(stream, rows, rowCount, requests, answers, followsOthers, AS_UPDATES, openedAtMs, closedAtMs, forTickMs);
+            return new ClosedBatch(
+                    stream,
+                    rows,
+                    rowCount,
+                    requests,
+                    answers,
+                    followsOthers,
+                    AS_UPDATES,
+                    openedAtMs,
+                    closedAtMs,
+                    forTickMs);
         }
     }
 

@@ -1,11 +1,11 @@
 package dev.millrace.cluster.log;
 
-import java.util.function.BooleanSupplier;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.ticks.WindowsClaim;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Every node must apply what is in the log, so a table's rows get in only if the tables have room for them. */
