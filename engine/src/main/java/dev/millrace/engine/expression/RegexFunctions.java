@@ -4,6 +4,8 @@ import com.google.re2j.Matcher;
 import dev.millrace.sql.plan.Regex;
 import dev.millrace.sql.plan.RegexOutline;
 import dev.millrace.sql.plan.Scalar;
+import it.unimi.dsi.fastutil.objects.Object2ObjectArrayMap;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -120,7 +122,8 @@ final class RegexFunctions {
     }
 
     private static RegexScanner scanner(Arguments arguments) {
-        return SCANNERS.get(sourceOf(arguments));
+        Map<String, RegexScanner> byFlags = arguments.made(1, pattern -> new Object2ObjectArrayMap<>(1));
+        return byFlags.computeIfAbsent(arguments.text(2), flags -> SCANNERS.get(sourceOf(arguments)));
     }
 
     private static Source sourceOf(Arguments arguments) {

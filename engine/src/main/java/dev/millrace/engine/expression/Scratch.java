@@ -13,14 +13,12 @@ import java.util.Map;
 
 /** Pooled vectors and selections, lent and taken back in stack order. The pool grows with depth, not with size. */
 final class Scratch {
-    private static final int MANY_ROWS = -1;
-
     private final Map<ColumnType, ArrayDeque<ColumnVector>> freeVectors = new EnumMap<>(ColumnType.class);
     private final ArrayDeque<int[]> freeSelections = new ArrayDeque<>();
     private final List<Object> lent = new ArrayList<>();
 
-    /** For each vector that is lent, its only row or {@link #MANY_ROWS}. Clearing all its texts would take a row's work a hundred times. */
-    private final IntArrayList onlyRows = new IntArrayList();
+    /** For each vector of texts that is lent, its first row and the one after its last. To clear them all would cost more than a few rows do. */
+    private final IntArrayList textSpans = new IntArrayList();
 
     /** A vector with no NULLs and unspecified values, to be written at these rows. */
     ColumnVector vector(ColumnType type, int[] rows, int count) {
@@ -28,7 +26,16 @@ final class Scratch {
         ColumnVector vector = free != null ? free : new ColumnVector(type, ColumnBatch.MAX_ROWS);
         vector.mayHaveNulls = false;
         lent.add(vector);
-        onlyRows.add(count == 1 ? rows[0] : MANY_ROWS);
+        if (type == ColumnType.VARCHAR) {
+            int first = count == 0 ? 0 : rows[0];
+            int last = first;
+            for (int i = 1; i < count; i++) {
+                first = Math.min(first, rows[i]);
+                last = Math.max(last, rows[i]);
+            }
+            textSpans.add(first);
+            textSpans.add(last + 1);
+        }
         return vector;
     }
 
@@ -55,11 +62,9 @@ final class Scratch {
             Object item = lent.remove(i);
             if (item instanceof ColumnVector vector) {
                 // Long texts must not outlive their use.
-                int row = onlyRows.popInt();
-                if (row == MANY_ROWS) {
-                    Arrays.fill(vector.texts, null);
-                } else if (vector.type == ColumnType.VARCHAR) {
-                    vector.texts[row] = null;
+                if (vector.type == ColumnType.VARCHAR) {
+                    int end = textSpans.popInt();
+                    Arrays.fill(vector.texts, textSpans.popInt(), end, null);
                 }
                 freeVectors(vector.type).push(vector);
             } else {

@@ -17,7 +17,7 @@ import java.util.Map;
  * again. A review comes sooner the more filters are new, so that wrong guesses can cost little before it.
  */
 final class CheckReview {
-    /** What new filters may evaluate before a review, if every row gets to their checks. */
+    /** What may be evaluated needlessly before a review, which is several times what one costs. */
     private static final int MOST_UNREVIEWED = 1 << 18;
 
     private static final int FEWEST_ROWS = 16;
@@ -77,10 +77,11 @@ final class CheckReview {
         if (rowsLeft() > 0) {
             return List.of();
         }
+        long debtBefore = debts.values().longStream().sum();
         List<Written> wasteful = review();
-        long mostDebt = debts.values().longStream().max().orElse(0);
-        long growth = mostDebt > MOST_UNREVIEWED / 8 ? 1 : 8;
-        rowsWanted = (int) Math.min(MOST_ROWS, growth * rowsSeen);
+        long debtForARow = (debts.values().longStream().sum() - debtBefore) / rowsSeen;
+        long affordable = Math.max(FEWEST_ROWS, debtForARow > 0 ? MOST_UNREVIEWED / debtForARow : MOST_ROWS);
+        rowsWanted = (int) Math.min(affordable, 8L * rowsSeen);
         rowsSeen = 0;
         newCount = 0;
         return wasteful;

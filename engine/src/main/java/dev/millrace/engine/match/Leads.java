@@ -22,6 +22,7 @@ final class Leads {
 
     private static final int MOST_CONDITIONS = 32;
     private static final int DEEPEST = 4;
+    private static final int LONGEST_READ = 128;
 
     /** From the best to the worst. */
     private enum Promise {
@@ -173,6 +174,10 @@ final class Leads {
         String written = expr instanceof Expr.TextLiteral text
                 ? text.value()
                 : expr instanceof Expr.LongLiteral number ? Long.toString(number.value()) : "";
-        return (int) written.chars().filter(Character::isDigit).count();
+        int digits = 0;
+        for (int at = 0; at < Math.min(written.length(), LONGEST_READ); at++) {
+            digits += Character.isDigit(written.charAt(at)) ? 1 : 0;
+        }
+        return digits;
     }
 }
