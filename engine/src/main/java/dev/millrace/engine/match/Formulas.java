@@ -30,6 +30,8 @@ final class Formulas {
         FALLIBLE,
         /** Then the operand. It is never negative, which a product of two intervals cannot know. */
         SQUARE,
+        /** Then an expression, and a constant that it is within. It meets faults in the same rows, but not as many. */
+        NEAR,
         CALL,
         /** A {@link Scalar}, which is in the header too. Then its arguments. */
         FUNCTION
@@ -185,6 +187,12 @@ final class Formulas {
         if (dimension != null) {
             out.add(dimension.id);
             return Form.DIMENSION;
+        }
+        Cosines cosines = Cosines.of(expr);
+        if (cosines != null) {
+            write(cosines.respelt(), hasOtherWay, out);
+            write(new Expr.DoubleLiteral(cosines.slack()), hasOtherWay, out);
+            return Form.NEAR;
         } else if (Scalar.calledBy(expr) == Scalar.DATE_TRUNC) {
             return writeTruncation(Scalar.argumentsOf((Expr.Call) expr), hasOtherWay, out);
         } else if (!(expr instanceof Expr.Call call && seesInto(call))) {
@@ -245,10 +253,10 @@ final class Formulas {
     }
 
     private static int nextHeader(long[] formula, int at) {
-        Form form = form(formula[at]);
-        return form == Form.CALL || form == Form.FUNCTION || form == Form.SQUARE || form == Form.OPAQUE
-                ? at + 1
-                : next(formula, at);
+        return switch (form(formula[at])) {
+            case CALL, FUNCTION, SQUARE, OPAQUE, NEAR -> at + 1;
+            default -> next(formula, at);
+        };
     }
 
     private static int dimensionAt(long[] formula, int at) {

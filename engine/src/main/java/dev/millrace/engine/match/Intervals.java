@@ -84,6 +84,11 @@ final class Intervals {
                 }
                 result.setAnything(Formulas.type(header));
             }
+            case NEAR -> {
+                evaluate(at + 1, depth, false);
+                double slack = Formulas.constantAt(formula, Formulas.next(formula, at + 1));
+                result.set(result.low - slack, result.high + slack, result.mayBeNull);
+            }
             case FUNCTION -> function(at, depth, forAll, result);
             case FALLIBLE -> mayFault = true;
             case SQUARE -> {

@@ -26,7 +26,7 @@ class PredicateIndexTest {
     private static final int SEEDS = Integer.getInteger("match.seeds", 24);
 
     /** docs/engine-performance.md lists these among what costs more. */
-    private static final List<String> STILL_SCANNED = List.of("POSITION(code IN", "LIKE path ||", "ACOS(LEAST(");
+    private static final List<String> STILL_SCANNED = List.of("POSITION(code IN", "LIKE path ||");
 
     static IntStream seeds() {
         return IntStream.range(FIRST_SEED, FIRST_SEED + SEEDS);
@@ -199,6 +199,31 @@ class PredicateIndexTest {
         }
         assertThat(work / rows.length).isLessThan(3000);
         rig.matchAndCheck(Arrays.copyOf(rows, 60));
+    }
+
+    /** Bounds are the very distances of some rows, and some angles are absurd. */
+    @Test
+    void theLawOfCosinesFindsTheRowsOnItsEdge() {
+        Random random = new Random(1);
+        IndexRig rig = new IndexRig("a DOUBLE, d DOUBLE");
+        double[] as = rig.batch.column(0).doubles;
+        double[] ds = rig.batch.column(1).doubles;
+        for (int row = 0; row < 600; row++) {
+            as[row] = row % 50 == 0 ? Math.pow(10, random.nextInt(308)) : 0.8 + random.nextInt(40) * 1e-5;
+            ds[row] = row % 70 == 0 ? -Math.pow(10, random.nextInt(308)) : random.nextInt(40) * 1e-5;
+        }
+        rig.batch.column(1).setNull(7);
+        for (int i = 0; i < 400; i++) {
+            double a = 0.8 + random.nextInt(40) * 1e-5;
+            double d = random.nextInt(40) * 1e-5;
+            double edge = StrictMath.sin(as[i]) * StrictMath.sin(a)
+                    + StrictMath.cos(as[i]) * StrictMath.cos(a) * StrictMath.cos(ds[i] - d);
+            String sum = "SIN(a) * SIN(%1$s) + COS(a) * COS(%1$s) * COS(d - %2$s)".formatted(a, d);
+            rig.add(i % 2 == 0 ? sum + " >= " + edge : "ACOS(" + sum + ") <= " + StrictMath.acos(Math.min(1, edge)), 0);
+        }
+        for (int block = 0; block < 6; block++) {
+            rig.matchAndCheck(IntStream.range(0, 600).toArray());
+        }
     }
 
     @Test
