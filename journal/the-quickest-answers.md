@@ -57,6 +57,25 @@ that a window must not overtake. It can leave nothing out, since it never skips 
 
 It doubles the writes and the bytes of delivery: on 24 one-core nodes, 0.3 to 0.5 cores. So the node decides. It serves one only while under 60% busy, and ends it at 85%. A small cluster never invites one.
 
+## In the storm
+
+These are single runs on 12 one-core nodes of a shared machine, at 2.5M records a second with 20,000 queries. The later ones also have the other hops' races and the new warm-up, so they do not show this work alone. All failed the verdict.
+
+| Scenario | The storm's worst 5 s | What its slowest seconds waited for |
+|---|---|---|
+| `slow-nodes`, before | 4,319, with marks | Not traced |
+| `slow-nodes` | 479 | In the first second, a fold on the throttled node, which ended at 439. Four seconds in, subscribers that were still on that node, which wrote at 339 |
+| `pausing-nodes` | 455 | Batches that were copied within 80 ms and answered after 200 or more, and last partials at 176 to 302 |
+
+In those two a spare was first for over 60% of the shards' seconds, and the slowest shard of a slow second closed 10 to 30 ms after its last partial. Compilers kept the nodes over 60% busy, so few can have served second feeds.
+That is the next thing to mend: a throttled node keeps its subscribers until the leader calls it slow.
+
+On 48 real two-core machines, with 30% of hosts robbed at a time, the slowest shard closed 26 to 52 ms after its last partial in the six slowest seconds. The slowest node then took 67 to 202 ms more to write.
+How many of its subscribers had their windows from a second node by then was not recorded.
+
+With all 24 nodes' cores full and the input shuffled, a shard closed 140 to 160 ms after its last partial. Each partial was a task of its own, which waited for the one computing thread behind a fold. Those that wait together are now merged in one task.
+That was found by reading, and its gain has not been measured. The close itself was not profiled on a small node.
+
 ## Moving state within a second
 
 The first version moved a node's shards as soon as it was plainly slow, after 0.8 s. `HomesTest` showed the price: a stumble of 2 s moved the shards for a minute, and with them the order of the homes. A move also copies every kept result.

@@ -15,4 +15,14 @@
 
 **What it costs.** A node with a slow disk that is also cut off says so later, after up to 9 s. Acknowledgments take 2 to 4 s at such syncs.
 
+**On real nodes.** Ten producers each wait for a reply before they send again, so they can send about 45 requests in the 15 s. Each row is one run.
+
+| 600 ms more for | Acknowledged | Refused, and safe to send again | Longest without an ack | Elections |
+|---|---|---|---|---|
+| Every sync of three nodes | 44 | None, and one outside those 15 s | 3.1 s | None |
+| The follower's, with the third node dead | 42 | 8 | 3.7 s | None |
+| The same, without the last fix | 7 | 62 | 6.4 s | The term rose by 9 |
+
+In the second, the leader's own disk is quick, so its time-outs do not grow.
+
 **Tests.** `SlowSyncsTest`.
