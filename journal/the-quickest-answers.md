@@ -67,7 +67,7 @@ These are single runs on 12 one-core nodes of a shared machine, at 2.5M records 
 | `slow-nodes` | 479 | In the first second, a fold on the throttled node, which ended at 439. Four seconds in, subscribers that were still on that node, which wrote at 339 |
 | `pausing-nodes` | 455 | Batches that were copied within 80 ms and answered after 200 or more, and last partials at 176 to 302 |
 
-In those two a spare was first for over 60% of the shards' seconds, and the slowest shard of a slow second closed 10 to 30 ms after its last partial. Compilers kept the nodes over 60% busy, so few can have served second feeds.
+In those two a spare was first for over 60% of the shards' seconds, and the slowest shard closed 11 to 29 ms after its last partial in the storm's slowest seconds, and 34 to 122 in the load's first three. Compilers kept the nodes over 60% busy, so few can have served second feeds.
 That is the next thing to mend: a throttled node keeps its subscribers until the leader calls it slow.
 
 On 48 real two-core machines, with 30% of hosts robbed at a time, the slowest shard closed 26 to 52 ms after its last partial in the six slowest seconds. The slowest node then took 67 to 202 ms more to write.
