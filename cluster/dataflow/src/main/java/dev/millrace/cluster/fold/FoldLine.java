@@ -121,7 +121,7 @@ final class FoldLine {
         } else if (!node.headway().hasSpareCpu()) {
             return FoldTask.Sending.SPARING;
         }
-        return scope.equals(Scope.FOUNDING) && view.routes().newest().hasShadows()
+        return scope.equals(Scope.FOUNDING) && view.routes().newest().hasShadows() && Shadows.fitIn(node.headway())
                 ? FoldTask.Sending.SHADOWED
                 : FoldTask.Sending.EARLY;
     }

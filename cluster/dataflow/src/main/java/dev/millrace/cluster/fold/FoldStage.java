@@ -8,6 +8,7 @@ import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.ticks.TickLink;
 import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.RoutePlan;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.Tick;
 import dev.millrace.cluster.view.TickBatch;
@@ -50,7 +51,10 @@ public final class FoldStage {
     private final ForkFolds forks;
     private final WorkerDemand demand;
     private final Practice practice;
+
+    /** Of those that may take the node's own batches. One more may follow them, for shadows alone. */
     private final int workerCount;
+
     private final List<FoldWorker> workers = new ArrayList<>();
 
     /** The output takes first runs, and the spares that it makes as one of the {@link Shadows} */
@@ -97,7 +101,7 @@ public final class FoldStage {
 
     /** Folds other nodes' batches of one tick as their shadow, if it has a worker and the CPU to spare. Returns the rows that it will. */
     public long shadow(List<LoadedBatch> batches) {
-        return demand.workersFor(line.unfinishedWork()) < workers.size()
+        return neededWorkers() < workers.size()
                 ? shadows.offer(batches, workers.get(workers.size() - 1))
                 : 0;
     }
@@ -150,18 +154,27 @@ public final class FoldStage {
 
     /** A graph takes a while to build, so they are all kept up before any batch comes. */
     private void prepare() {
-        if (workers.isEmpty()) {
+        int wanted = workerCount == 1 && mayBeShadow() ? 2 : workerCount;
+        if (workers.size() < wanted) {
             Consumer<MegaGraph> standingQueries = FoundingQueries.in(view);
-
             LongSupplier cpuNanos = environment.clock()::threadCpuNanos;
-            practice.onChanges(view.catalog().queries().size());
-            while (workers.size() < workerCount) {
+            practice.onChanges(workers.isEmpty() ? view.catalog().queries().size() : 0);
+            while (workers.size() < wanted) {
                 FoldWorker worker =
                         new FoldWorker(environment.newCpuQueue(), ClusterView.PARTITIONS, cpuNanos, environment);
                 worker.change(standingQueries);
                 workers.add(worker);
             }
         }
+    }
+
+    private boolean mayBeShadow() {
+        return view.topology().active().size() >= RoutePlan.LEAST_FOLDERS_FOR_SHADOWS
+                && Budget.foundingWorkersIn(environment.memory()) > 1;
+    }
+
+    private int neededWorkers() {
+        return Math.min(workerCount, demand.workersFor(line.unfinishedWork()));
     }
 
     /** Call before any of the tick's batches is given to this stage, and {@link #run} after the last. */
@@ -199,7 +212,7 @@ public final class FoldStage {
             }
         }
         shadows.run(rows -> {
-            practice.onFolded(workerCount - 1, rows);
+            practice.onFolded(workerCount - 1, workers.size() == workerCount ? rows : 0);
             run();
         });
     }
@@ -214,12 +227,11 @@ public final class FoldStage {
             return;
         }
         prepare();
-        List<FoldWorker> needed =
-                workers.subList(0, Math.min(workers.size(), demand.workersFor(line.unfinishedWork())));
+        List<FoldWorker> needed = workers.subList(0, neededWorkers());
         if (needed.size() == workers.size()) {
             shadows.giveBack();
         }
-        for (FoldWorker worker : workers) {
+        for (FoldWorker worker : workers.subList(0, workerCount)) {
             FoldJob job = worker.taskCount() == 0 ? line.queue.takeNext(needed.contains(worker)) : null;
             if (job != null) {
                 start(job, worker);

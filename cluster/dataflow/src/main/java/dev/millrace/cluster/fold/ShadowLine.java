@@ -47,7 +47,7 @@ final class ShadowLine {
                 .toList();
         if (paneEnd != Lane.LONG_PANES.epochEnd(acceptedAt)) {
             paneEnd = Lane.LONG_PANES.epochEnd(acceptedAt);
-            hasCpuForPane = node.headway().spareShare() >= 1;
+            hasCpuForPane = Shadows.fitIn(node.headway());
         }
         long bytes = FoldJob.bytesOf(batches);
         if (batches.isEmpty()

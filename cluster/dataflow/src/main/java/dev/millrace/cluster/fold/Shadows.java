@@ -1,6 +1,7 @@
 package dev.millrace.cluster.fold;
 
 import dev.millrace.cluster.coverage.BatchRef;
+import dev.millrace.cluster.runtime.Headway;
 import dev.millrace.cluster.view.TickBatch;
 import dev.millrace.engine.Lane;
 
@@ -31,6 +32,11 @@ public final class Shadows {
             }
         }
         return nearest;
+    }
+
+    /** A node sends its bulk ahead only while it could be a shadow itself, since its peers are mostly as busy. */
+    static boolean fitIn(Headway headway) {
+        return headway.spareShare() >= 1;
     }
 
     /** When the tail of this instant's second begins. */

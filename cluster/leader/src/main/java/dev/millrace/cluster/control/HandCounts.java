@@ -35,9 +35,6 @@ final class HandCounts {
     /** The pace of ticks changes too often for routes to follow it. */
     private static final long USUAL_TICK_MS = 25;
 
-    /** With fewer, a stall of one is too rare to fold everything twice for. */
-    private static final int LEAST_FOLDERS_FOR_SHADOWS = 8;
-
     private static final int FOLDERS_PER_HAND = 2;
 
     /** Each hand takes two nodes. The rest leave room to choose. */
@@ -93,7 +90,7 @@ final class HandCounts {
         int seats = bundles.isEmpty() && dealt.isEmpty()
                 ? 0
                 : Math.max(Math.max(forBundles, widest), settle(Overall.SEATS, current.seatCount(), wanted));
-        boolean wantsShadows = sizes.size() >= (dealsEverything ? 2 : LEAST_FOLDERS_FOR_SHADOWS);
+        boolean wantsShadows = sizes.size() >= (dealsEverything ? 2 : RoutePlan.LEAST_FOLDERS_FOR_SHADOWS);
         List<Way> ways = new ArrayList<>(bundles);
         ways.addAll(spread(dealt, Math.min(forBundles, seats - widest), seats));
         return new Layout(

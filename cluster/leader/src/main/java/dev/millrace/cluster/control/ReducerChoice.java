@@ -81,16 +81,17 @@ final class ReducerChoice {
         RoutePlan plan = heard.isEmpty()
                 ? RoutePlan.DIRECT
                 : new RoutePlan(
-                        seat(current, layout.seats(), heard), layout.ways(), layout.hasShadows() && haveCoresToShare());
+                        seat(current, layout.seats(), heard), layout.ways(), layout.hasShadows() && haveWorkersToLend());
         if (!plan.equals(current)) {
             chosenAt = time;
             make.accept(new Change.RoutesChosen(time, plan));
         }
     }
 
-    /** A shadow needs a worker that its own batches do not. */
-    private boolean haveCoresToShare() {
-        return reports.median(view, NodeReport::cores) > 1;
+    /** A shadow needs a worker that its own batches do not. Among enough nodes, even one with a single core keeps a second. */
+    private boolean haveWorkersToLend() {
+        return reports.median(view, NodeReport::cores) > 1
+                || view.topology().active().size() >= RoutePlan.LEAST_FOLDERS_FOR_SHADOWS;
     }
 
     private List<Integer> seat(RoutePlan current, int hands, List<Member> heard) {

@@ -17,6 +17,9 @@ public record RoutePlan(List<Integer> memberIds, List<Way> ways, boolean hasShad
     /** So long after its end, an epoch has no reducers any more. */
     public static final long LASTS_MS = 5000;
 
+    /** With fewer, a stall of one is too rare to fold everything twice for. */
+    public static final int LEAST_FOLDERS_FOR_SHADOWS = 8;
+
     public static final RoutePlan DIRECT = new RoutePlan(List.of(), List.of(), false);
 
     /**
