@@ -36,7 +36,7 @@ public final class BodyMerger {
         int begun = 0;
         into.sortIfWorthIt();
         while (keys.remaining() > 0) {
-            int count = readKeys(keys);
+            int count = readKeys(keys, allKeys.array());
             boolean walkable = dense && into.size() > Tile.SLOTS && rises(count);
             if (walkable && into.isMostlySorted()) {
                 cursor = walk(into, cursor, count);
@@ -57,13 +57,12 @@ public final class BodyMerger {
         return begun;
     }
 
-    private int readKeys(ByteReader keys) {
+    private int readKeys(ByteReader keys, byte[] array) {
         int count = 0;
         for (; count < RUN && keys.remaining() > 0; count++) {
-            Bytes key = keys.getBytes();
-            probes[count] = GroupRecords.probeOf(key.array(), key.offset(), key.length());
-            keyStarts[count] = key.offset();
-            keyLengths[count] = key.length();
+            keyLengths[count] = keys.getCount();
+            keyStarts[count] = keys.advance(keyLengths[count]);
+            probes[count] = GroupRecords.probeOf(array, keyStarts[count], keyLengths[count]);
         }
         return count;
     }
