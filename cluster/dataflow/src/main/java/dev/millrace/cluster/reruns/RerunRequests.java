@@ -36,7 +36,8 @@ import org.jspecify.annotations.Nullable;
  * more often slow than lost. The next holder is asked once that one has been silent for a deadline, or has had its turn in vain.
  *
  * <p>A rerun helps against a straggler. Where many nodes that answer are late at once, they share a cause, such as this node's own link, and
- * reruns would add to it. So those nodes are waited for the longer, the more of them there are.
+ * reruns would add to it. So those nodes are waited for the longer, the more of them there are. So is one that is at work while this
+ * node's own cores are full.
  */
 public final class RerunRequests {
     private static final int MOST_ROWS_IN_RERUN = 200_000;
@@ -67,6 +68,7 @@ public final class RerunRequests {
         long awaitedSinceMs = NOT_AWAITED;
         long askAtMs = Long.MIN_VALUE;
         boolean insists;
+        boolean isAtWork;
         boolean gone;
         boolean isBacklog;
     }
@@ -236,8 +238,9 @@ public final class RerunRequests {
         // What a silent folder owed is known to be needed, so a slow stand-in is not waited out.
         boolean isOrphaned =
                 slower == 1 && suspects.contains(chase.batches.get(0).entryNode());
+        int late = chase.isAtWork && !messenger.headway().hasSpareCpu() ? LARGEST_CROWD : crowd;
         long turnMs =
-                isOrphaned ? PATIENCES_IN_A_SHORT_TURN * patienceMs() : turnMs() * Math.max(crowd, slower * slower);
+                isOrphaned ? PATIENCES_IN_A_SHORT_TURN * patienceMs() : turnMs() * Math.max(late, slower * slower);
         boolean silent = chase.awaitedSinceMs != NOT_AWAITED && willNotAnswer(chase, patience * patienceMs());
         if (silent || nowMs - chase.turnBeganMs >= patience * turnMs) {
             chase.doublings = Math.min(MOST_DOUBLINGS, chase.doublings + (chase.passedOver == 0 && silent ? 0 : 1));
@@ -273,6 +276,7 @@ public final class RerunRequests {
 
     private void passOver(Chase chase) {
         chase.passedOver++;
+        chase.isAtWork = false;
         chase.turnBeganMs = clock.steadyMs();
         chase.awaitedSinceMs = NOT_AWAITED;
         chase.askAtMs = Long.MIN_VALUE;
@@ -311,6 +315,7 @@ public final class RerunRequests {
             int slower = Math.max(crowd, status == Rerun.Status.IDLE ? 1 : Rerun.timeFactorOf(rerun.served()));
             chase.awaitedSinceMs = NOT_AWAITED;
             chase.askAtMs = clock.steadyMs() + slower * patienceMs();
+            chase.isAtWork = status == Rerun.Status.WORKING;
             chase.insists |= status != Rerun.Status.WORKING;
         }
     }
