@@ -105,6 +105,20 @@ class ReducersTest {
     }
 
     @Test
+    void byDefaultNineNodesWithOneCoreEachShadowEachOther() {
+        scene = new Scene(9, PER_KEY);
+        fedAtMs = 910;
+        begin();
+        long end = feedASecond();
+        scene.world.runFor(end - 1 - scene.world.wallMs());
+        strike(Fault.PAUSE, List.of(scene.fleet.hosts().get(8)));
+
+        assertThat(delayOf(end)).isLessThan(50);
+        assertThat(total("rerun", StepCounts::ranForOthers)).isZero();
+        checkEveryWindow();
+    }
+
+    @Test
     void aLargeClusterKeepsHomesReducersAndReplicasApart() {
         scene = new Scene(80, PER_KEY);
         keys = 15_000;

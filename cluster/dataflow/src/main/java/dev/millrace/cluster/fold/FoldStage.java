@@ -101,9 +101,7 @@ public final class FoldStage {
 
     /** Folds other nodes' batches of one tick as their shadow, if it has a worker and the CPU to spare. Returns the rows that it will. */
     public long shadow(List<LoadedBatch> batches) {
-        return neededWorkers() < workers.size()
-                ? shadows.offer(batches, workers.get(workers.size() - 1))
-                : 0;
+        return neededWorkers() < workers.size() ? shadows.offer(batches, workers.get(workers.size() - 1)) : 0;
     }
 
     /**

@@ -81,7 +81,9 @@ final class ReducerChoice {
         RoutePlan plan = heard.isEmpty()
                 ? RoutePlan.DIRECT
                 : new RoutePlan(
-                        seat(current, layout.seats(), heard), layout.ways(), layout.hasShadows() && haveWorkersToLend());
+                        seat(current, layout.seats(), heard),
+                        layout.ways(),
+                        layout.hasShadows() && haveWorkersToLend());
         if (!plan.equals(current)) {
             chosenAt = time;
             make.accept(new Change.RoutesChosen(time, plan));
