@@ -27,6 +27,11 @@ final class StaleSignals implements Router {
     }
 
     @Override
+    public boolean races() {
+        return rule.races();
+    }
+
+    @Override
     public boolean isCrowded() {
         return rule.isCrowded();
     }

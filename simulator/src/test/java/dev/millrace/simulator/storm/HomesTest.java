@@ -1,5 +1,6 @@
 package dev.millrace.simulator.storm;
 
+import java.util.Comparator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.routing.Ingest;
@@ -195,6 +196,29 @@ class HomesTest {
 
         assertThat(errors).isEmpty();
         assertThat(acksMs).isNotEmpty().allMatch(ms -> ms < 100);
+    }
+
+    @Test
+    void requestsThatWerePassedToAHomeThatStandsStillAreTakenWhereTheyEntered() {
+        paddingBytes = 20_000;
+        offer(4500, false, producer -> 7);
+        long[] folded = folded();
+        int home = IntStream.range(0, NODES)
+                .boxed()
+                .max(Comparator.comparingLong(node -> folded[node]))
+                .orElseThrow();
+        Arrays.setAll(entries, producer -> entries[producer] == home ? (home + 1) % NODES : entries[producer]);
+        offer(2000, false, producer -> 7);
+        // One that the home has already logged would wait for its reply, since only that can say that it was no repeat.
+        cluster.world().runFor(100);
+
+        acksMs.clear();
+        cluster.machine(home).freeze(500);
+        offer(1000, false, producer -> 7);
+        cluster.settleAndCheck();
+
+        assertThat(errors).isEmpty();
+        assertThat(acksMs).hasSizeGreaterThan(9 * PRODUCERS).allMatch(ms -> ms < 250);
     }
 
     /** Each producer sends every 100 ms. */

@@ -69,6 +69,7 @@ public final class Entrance {
     private final Occupancy occupancy;
     private final Router router;
     private final Forwarding forwarding;
+    private final Overtaking overtaking;
 
     /** By address, until when a peer is taken to have no room on its disk. Never iterated. */
     private final Map<String, Long> fullUntilMs = new HashMap<>();
@@ -99,6 +100,8 @@ public final class Entrance {
         producers = new Producers(environment, homes, occupancy);
         router = rule.apply(
                 new Router.Context(environment, messenger, ticks, homes, this::delayAt, occupancy, local::delayMs));
+        overtaking = new Overtaking(clock, messenger.headway(), () -> local.delayMs() <= PeerHealth.STUCK_MS);
+        ticks.addListener(overtaking);
         forwarding = new Forwarding(environment, messenger, ticks, this::route);
     }
 
@@ -357,7 +360,7 @@ public final class Entrance {
                 pass(request, self, to, way.reason());
             } else {
                 noteWay(to == null ? way : Way.here(clock.steadyMs()));
-                take(request);
+                take(request, reply);
             }
         }
 
@@ -406,16 +409,25 @@ public final class Entrance {
             long bytes = memoryFor(request);
             PeerHealth.Errand errand = peers.onWorkSent(to.address());
             CompletableFuture<Ack> passed = new CompletableFuture<>();
+            Copies copies = new Copies(reply);
+            if (place != null && leg.hops() == 0 && router.races()) {
+                long usualMs = ticks.view().tickPeriodMs() + Math.round(2 * local.copyDelayMs());
+                overtaking.watch(passed, clock.steadyMs() + usualMs + PeerHealth.SLACK_MS, bytes, () -> {
+                    copies.addOne();
+                    takeCopy(request, copies);
+                });
+            }
             loop.whenDone(passed, (ack, failure) -> {
                 noteOverload(failure);
-                if (failure == null) {
-                    reply.complete(ack);
-                } else if (failure instanceof MillraceException refusal && refusal.code() == ErrorCode.DISK_FULL) {
-                    // Nothing was applied, and this node may have room.
+                boolean isFull = failure instanceof MillraceException refusal && refusal.code() == ErrorCode.DISK_FULL;
+                if (isFull) {
                     fullUntilMs.put(to.address(), clock.steadyMs() + FULL_MEMORY_MS);
-                    take(request);
+                }
+                if (isFull && !copies.areSeveral()) {
+                    // Nothing was applied, and this node may have room.
+                    take(request, reply);
                 } else {
-                    reply.completeExceptionally(failure);
+                    copies.settle(ack, failure);
                 }
             });
             forwarding.send(
@@ -434,12 +446,19 @@ public final class Entrance {
                                         : answer.advice().delayMs());
                         if (answer != null && ack != null) {
                             rowsRoutedOn += leg.hops() == 0 ? newRowsIn(ack) : 0;
-                            if (reason == Reason.HOME
-                                    || router.keepsTaker(job, answer.advice().delayMs())) {
+                            if (!copies.areSeveral() && (reason == Reason.HOME
+                                    || router.keepsTaker(job, answer.advice().delayMs()))) {
                                 heed(answer.advice());
                             }
                         }
                     });
+        }
+
+        private void takeCopy(Ingest request, Copies copies) {
+            CompletableFuture<Ack> outcome = new CompletableFuture<>();
+            loop.whenDone(outcome, copies::settle);
+            noteWay(Way.here(clock.steadyMs()));
+            loop.execute(() -> take(request, outcome));
         }
 
         private void heed(Advice advice) {
@@ -450,8 +469,8 @@ public final class Entrance {
             }
         }
 
-        private void take(Ingest request) {
-            loop.whenDone(reply, (ack, failure) -> {
+        private void take(Ingest request, CompletableFuture<Ack> outcome) {
+            loop.whenDone(outcome, (ack, failure) -> {
                 noteOverload(failure);
                 int rows = failure == null ? newRowsIn(ack) : 0;
                 if (leg.hops() == 0) {
@@ -467,7 +486,7 @@ public final class Entrance {
                     priority,
                     place == null ? Turn.NOW : place,
                     producer == null ? rows -> {} : settleIn(producer),
-                    reply);
+                    outcome);
         }
 
         /** Gives what to do with the request's rows. */

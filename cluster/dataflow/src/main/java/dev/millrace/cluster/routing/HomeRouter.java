@@ -29,6 +29,11 @@ public final class HomeRouter implements Router {
     }
 
     @Override
+    public boolean races() {
+        return true;
+    }
+
+    @Override
     public boolean isCrowded() {
         return search.isCrowded();
     }

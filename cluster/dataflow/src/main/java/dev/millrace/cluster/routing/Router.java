@@ -20,6 +20,11 @@ public interface Router {
         return false;
     }
 
+    /** Whether a request that has been passed on, and is overdue, is taken here too. */
+    default boolean races() {
+        return false;
+    }
+
     /** Whether this node should send some of its producers away. */
     default boolean isCrowded() {
         return false;
