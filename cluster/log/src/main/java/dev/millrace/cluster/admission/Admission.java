@@ -183,7 +183,10 @@ public final class Admission implements Ticks.Listener {
     }
 
     private boolean hasRoomFor(long bytes, boolean isPatient) {
-        return credit.covers(bytes, view.shardsLateMs()) && (isPatient || !credit.areCoresBooked(bytes));
+        long lateMs = view.shardsLateMs();
+        return isPatient
+                ? credit.covers(bytes, lateMs) || credit.coversAsBlameless(bytes, lateMs)
+                : credit.covers(bytes, lateMs) && !credit.areCoresBooked(bytes);
     }
 
     private Rank rankOf(Priority priority) {
@@ -325,6 +328,7 @@ public final class Admission implements Ticks.Listener {
             double tookMs = Math.max(copyMs, (clock.steadyNanos() - startedNanos) / 1e6);
             spentCpuMs.add(cpuMs, nowMs);
             double blame = blame();
+            credit.setBlame(blame, copyMs, foldMs);
             promptAtMs = tookMs <= credit.targetMs((double) paceMs()) ? nowMs : promptAtMs;
             if (!isPatient || !isHiccupAt(nowMs)) {
                 credit.learn(

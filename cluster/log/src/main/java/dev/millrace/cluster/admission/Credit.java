@@ -11,6 +11,12 @@ final class Credit {
     /** The first core also has the node's fixed work to do. */
     private static final long FIRST_BYTES_PER_FURTHER_CORE = 5 * FIRST_BYTES;
 
+    /**
+     * Requests that would only wait here may have this much under way while they are not what makes the node slow. It is folded in about
+     * 50 ms, so it adds little to another's queue.
+     */
+    static final long BLAMELESS_BYTES = 2 << 20;
+
     /** Refusing a small request costs about as much as taking it, so a node that refused nearly all would not recover. */
     static final long LEAST_BYTES = 32 << 10;
 
@@ -92,6 +98,7 @@ final class Credit {
     private double limitBytes;
     private double workableBytes = Double.POSITIVE_INFINITY;
     private double promptBytes = Double.POSITIVE_INFINITY;
+    private double blamelessBytes = BLAMELESS_BYTES;
     private final Loans lent = new Loans();
     private final Loans hurried = new Loans();
 
@@ -106,9 +113,25 @@ final class Credit {
 
     /** Any credit at all covers a request of any size. It is halved again and again as the shards fall behind. */
     boolean covers(long bytes, long shardsLateMs) {
-        double usableBytes = Math.min(limitBytes, workableBytes)
-                * (shardsLateMs == 0 ? 1 : StrictMath.pow(0.5, shardsLateMs / HALVING_MS));
-        return lent.count == 0 || lent.aheadOf(bytes) < usableBytes;
+        return lent.count == 0 || isWithin(Math.min(limitBytes, workableBytes), bytes, shardsLateMs);
+    }
+
+    /**
+     * For a request that prefers to wait. Where cold code or other work makes every request slow, a line would only multiply that delay,
+     * since the node then takes no more than its credit in each such time.
+     */
+    boolean coversAsBlameless(long bytes, long shardsLateMs) {
+        return isWithin(Math.min(blamelessBytes, (double) mostBytes), bytes, shardsLateMs);
+    }
+
+    private boolean isWithin(double creditBytes, long bytes, long shardsLateMs) {
+        return lent.aheadOf(bytes) < creditBytes * (shardsLateMs == 0 ? 1 : StrictMath.pow(0.5, shardsLateMs / HALVING_MS));
+    }
+
+    /** Requests are to blame as far as they use the cores, and wholly for a queue at a link or a disk. */
+    void setBlame(double blameForCores, double copyMs, double foldMs) {
+        boolean copiesQueue = copyMs > Math.max(LEAST_QUEUE_MS, COPY_WAITS_PER_FOLD_WAIT * foldMs);
+        blamelessBytes = copiesQueue ? 0 : (1 - blameForCores) * BLAMELESS_BYTES;
     }
 
     /**

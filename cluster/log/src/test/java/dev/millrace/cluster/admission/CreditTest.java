@@ -34,6 +34,22 @@ class CreditTest {
     }
 
     @Test
+    void aLightLoadIsNotKeptInLineForSlowFoldsThatItDidNotCause() {
+        for (int request = 0; request < 500; request++) {
+            credit.lend(2000, false);
+        }
+        credit.setBlame(0.2, 100, 300);
+        assertThat(credit.covers(2000, 0)).isFalse();
+        assertThat(credit.coversAsBlameless(2000, 0)).isTrue();
+        assertThat(credit.coversAsBlameless(2000, 600)).as("shards are late").isFalse();
+
+        credit.setBlame(1, 100, 300);
+        assertThat(credit.coversAsBlameless(2000, 0)).as("it fills the cores").isFalse();
+        credit.setBlame(0.2, 100, 5);
+        assertThat(credit.coversAsBlameless(2000, 0)).as("it fills a link").isFalse();
+    }
+
+    @Test
     void followsAStageThatTurnsAHundredTimesSlower() {
         flood(5000, 100_000, 10, 2000, false);
         flood(5000, 1000, 10, 20_000, false);
