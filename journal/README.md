@@ -130,6 +130,8 @@ Each file records one design decision: the problem, what was tried and measured,
 - [restored-simulator-checks](restored-simulator-checks.md): Restoring the simulator's loosened checks
 - [result-feeds](result-feeds.md): A feed takes results from any replica
 - [results-in-pieces](results-in-pieces.md): Results in pieces
+- [racing-the-entry](racing-the-entry.md): Racing the way from a producer to its tick
+- [stripes](stripes.md): Striping a heavy producer, in order
 - [room-for-producers](room-for-producers.md): Homes that are asked for room
 - [rounds](rounds.md): Rounds: one sync and one prompt tick
 - [routing](routing.md): Where each step runs

@@ -1,6 +1,5 @@
 package dev.millrace.simulator.storm;
 
-import java.util.Comparator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.routing.Ingest;
@@ -14,6 +13,7 @@ import dev.millrace.simulator.world.Machine;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;

@@ -446,8 +446,10 @@ public final class Entrance {
                                         : answer.advice().delayMs());
                         if (answer != null && ack != null) {
                             rowsRoutedOn += leg.hops() == 0 ? newRowsIn(ack) : 0;
-                            if (!copies.areSeveral() && (reason == Reason.HOME
-                                    || router.keepsTaker(job, answer.advice().delayMs()))) {
+                            if (!copies.areSeveral()
+                                    && (reason == Reason.HOME
+                                            || router.keepsTaker(
+                                                    job, answer.advice().delayMs()))) {
                                 heed(answer.advice());
                             }
                         }

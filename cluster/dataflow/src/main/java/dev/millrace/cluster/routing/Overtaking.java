@@ -1,13 +1,13 @@
 package dev.millrace.cluster.routing;
 
-import java.util.function.BooleanSupplier;
 import dev.millrace.cluster.runtime.Clock;
+import dev.millrace.cluster.runtime.Headway;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Tick;
-import java.util.concurrent.Future;
-import dev.millrace.cluster.runtime.Headway;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
 
 /**
  * Finds the requests that this node has passed on and that the ticks have left behind, so that it can take them itself as well. Their clients
@@ -43,7 +43,8 @@ final class Overtaking implements Ticks.Listener {
 
     /** It is raced at the second tick after {@code dueAtMs}, since the first may bring its answer. */
     void watch(Future<?> answer, long dueAtMs, long bytes, Runnable race) {
-        savedBytes = Math.min(MOST_SAVED_BYTES, savedBytes + headway.spareShare() * (double) bytes / PASSED_FOR_EACH_RACED);
+        savedBytes =
+                Math.min(MOST_SAVED_BYTES, savedBytes + headway.spareShare() * (double) bytes / PASSED_FOR_EACH_RACED);
         watched.add(new Watched(answer, dueAtMs + bytes / BYTES_PER_EXTRA_MS, bytes, race));
     }
 
@@ -55,7 +56,10 @@ final class Overtaking implements Ticks.Listener {
         while (!watched.isEmpty()
                 && (watched.element().answer().isDone() || watched.element().dueAtMs() < lastTickAtMs)) {
             Watched oldest = watched.remove();
-            if (!oldest.answer().isDone() && savedBytes >= (double) oldest.bytes() && headway.hasSpareCpu() && isPromptHere.getAsBoolean()) {
+            if (!oldest.answer().isDone()
+                    && savedBytes >= (double) oldest.bytes()
+                    && headway.hasSpareCpu()
+                    && isPromptHere.getAsBoolean()) {
                 savedBytes -= (double) oldest.bytes();
                 oldest.race().run();
             }

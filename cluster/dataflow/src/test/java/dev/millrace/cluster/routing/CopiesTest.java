@@ -13,8 +13,8 @@ import org.junit.jupiter.api.Test;
 class CopiesTest {
     private static final Ack FIRST = new Ack(1, 5, 0, false);
     private static final Ack DUPLICATE = new Ack(1, 5, 0, true);
-    private static final MillraceException REFUSAL = new MillraceException(ErrorCode.OVERLOADED, "busy", 100);
-    private static final MillraceException DOUBT = Log.inDoubt("the taker", true);
+    private final MillraceException refusal = new MillraceException(ErrorCode.OVERLOADED, "busy", 100);
+    private final MillraceException doubt = Log.inDoubt("the taker", true);
 
     private final CompletableFuture<Ack> reply = new CompletableFuture<>();
     private final Copies copies = new Copies(reply);
@@ -40,21 +40,21 @@ class CopiesTest {
     @Test
     void aRealRepeatIsADuplicate() {
         copies.settle(DUPLICATE, null);
-        copies.settle(null, REFUSAL);
+        copies.settle(null, refusal);
         assertThat(reply).isCompletedWithValue(DUPLICATE);
     }
 
     @Test
     void aRefusalWaitsForTheOtherCopy() {
-        copies.settle(null, REFUSAL);
+        copies.settle(null, refusal);
         copies.settle(FIRST, null);
         assertThat(reply).isCompletedWithValue(FIRST);
     }
 
     @Test
     void andNeverHidesThatTheOtherMayHaveBeenApplied() {
-        copies.settle(null, DOUBT);
-        copies.settle(null, REFUSAL);
-        assertThat(reply.handle((ack, failure) -> failure).join()).isSameAs(DOUBT);
+        copies.settle(null, doubt);
+        copies.settle(null, refusal);
+        assertThat(reply.handle((ack, failure) -> failure).join()).isSameAs(doubt);
     }
 }

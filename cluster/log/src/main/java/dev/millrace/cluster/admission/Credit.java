@@ -125,7 +125,8 @@ final class Credit {
     }
 
     private boolean isWithin(double creditBytes, long bytes, long shardsLateMs) {
-        return lent.aheadOf(bytes) < creditBytes * (shardsLateMs == 0 ? 1 : StrictMath.pow(0.5, shardsLateMs / HALVING_MS));
+        return lent.aheadOf(bytes)
+                < creditBytes * (shardsLateMs == 0 ? 1 : StrictMath.pow(0.5, shardsLateMs / HALVING_MS));
     }
 
     /** Requests are to blame as far as they use the cores, and wholly for a queue at a link or a disk. */
