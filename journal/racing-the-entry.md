@@ -59,6 +59,17 @@ If its own copy turns out to be the duplicate, it waits for the taker's reply, s
 
 The simulated storm on 48 noisy two-core nodes went from 463 to 355 ms with the first four rows and the client's race, on one seed.
 
+## On real machines it was not enough
+
+Two runs on 48 two-core VMs at 10M/s had all but the last two rows. The hosts were very noisy: 30% were robbed at a time, and the drivers lost 9 to 18%.
+The slowest accept of a typical second took 230 ms, and the typical ack 66. So **the aim was missed there**, and no run of 0.5.0 on those hosts says whether anything was gained. These are guesses at why, with what to try.
+
+| Seen | Guess | Next |
+|---|---|---|
+| Acks of 900 to 1,700 ms in the load's first seconds, and once in the storm, while no batch took over 560 and no request waited for credit | A new connection's first packet is lost, and is sent again after a second. The node answers probes, so nothing is raced, and followers queue behind it | Count the drivers' retransmitted SYNs. Race an attempt whose connection has not opened, outside the budget |
+| A second's slowest batch was copied after 100 to 180 ms | The home itself stood still. With so many robbed, a rival often is too, and the budget shrinks with each reply from a robbed node | Record the client's attempts in the benchmark's trace. Try two rivals at once |
+| All 48 nodes folded, so each second met every robbed host | Robbed homes send producers to the second pool, and the client's last resort is any node that it knows | Have replies name the rival, from the first pool |
+
 ## What is left
 
 - The leader is still on the only way. Its stalls, and the change of leader that follows, give accepts of 160 to 280 ms.
