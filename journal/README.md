@@ -156,6 +156,7 @@ Each file records one design decision: the problem, what was tried and measured,
 - [storm-gate-0.4.0](storm-gate-0.4.0.md): The storm beside 0.3.0, after the work on cold starts and bursts
 - [storm-on-a-cluster](storm-on-a-cluster.md): What stood between the baseline and a fast storm
 - [stricter-checks](stricter-checks.md): Checks that had been loosened, and data from real processes
+- [subtotals](subtotals.md): Subtotals before matching
 - [sweep](sweep.md): Sweeping the folds that share no shape
 - [tables](tables.md): Tables: one appended copy on every node
 - [text-parsing](text-parsing.md): Text is parsed straight into columns, and never guessed at

@@ -35,4 +35,6 @@ to the index for good, where the old rules find it. Bytes are blamed as before, 
 **The wait at an epoch's end.** A partial must first sweep what waits. A sweep is sized to about 60 ms of counted work, and one goes 30 ms before each whole second. At 600,000 records a second the last one took 25 to 85 ms
 with the writing of the partial, against 15 to 35 for that alone. The index could not take that rate at all.
 
+**A mistake.** The first version counted the room that it kept for rows as rows that wait. Under a node's limit of 32 MB, every block was then swept alone. The benchmark had no limit, and only a cluster's profile showed it.
+
 **Not swept:** alerts, patterns, folds that join a table, lanes that close at each tick, and filters with no range, value or short list.

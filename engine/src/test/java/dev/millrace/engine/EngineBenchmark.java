@@ -25,7 +25,7 @@ import java.util.stream.Stream;
 
 /**
  * The whole engine on one thread: decode, match, fold, merge and windows, with ten queries created and ten dropped each
- * second. The arguments name workloads, or folders of exported ones; with none, all run. {@code -Dpartials=6} splits each epoch as six folding threads would.
+ * second. The arguments name workloads, or folders of exported ones; with none, all run. {@code -Dpartials=6} splits each epoch as six folding threads would, and {@code -Dbatch} sets the rows of a batch.
  * The command and the figures are in docs/engine-performance.md.
  */
 public final class EngineBenchmark {

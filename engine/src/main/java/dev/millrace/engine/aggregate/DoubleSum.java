@@ -176,7 +176,7 @@ final class DoubleSum extends Sum {
         return Double.longBitsToDouble(words[at]);
     }
 
-    private static void set(long[] words, int at, double high, double low) {
+    static void set(long[] words, int at, double high, double low) {
         words[at + HIGH] = Double.doubleToRawLongBits(high);
         words[at + LOW] = Double.doubleToRawLongBits(low);
     }

@@ -16,6 +16,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The scratch space of one graph, which its templates share. */
 final class FoldWorkspace {
@@ -30,6 +31,10 @@ final class FoldWorkspace {
     final SpareTables spares = new SpareTables();
     final Sweeps sweeps;
     FoldLimits limits = FoldLimits.NONE;
+
+    /** The last that were used. */
+    @Nullable
+    Subtotals subtotals;
 
     /** Of the batch in hand. */
     long rowsRead;
@@ -91,7 +96,7 @@ final class FoldWorkspace {
     }
 
     long bufferBytes() {
-        return unseen.view().array().length;
+        return unseen.view().array().length + (subtotals == null ? 0 : subtotals.retainedBytes());
     }
 
     /** Matching keeps the text of the last rows that it saw. */
@@ -102,5 +107,6 @@ final class FoldWorkspace {
     /** Lets go of buffers that one fold has made huge. */
     void shrink() {
         unseen = new ByteWriter();
+        subtotals = null;
     }
 }

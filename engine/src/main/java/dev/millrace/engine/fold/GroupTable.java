@@ -3,12 +3,14 @@ package dev.millrace.engine.fold;
 import dev.millrace.engine.KeyRange;
 import dev.millrace.engine.aggregate.Arguments;
 import dev.millrace.engine.aggregate.CellLayout;
+import dev.millrace.engine.sharing.FoldShape;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.ColumnVector;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.sql.plan.Expr;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.objects.ObjectArrays;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -139,6 +141,26 @@ final class GroupTable extends FoldTable {
             }
         }
         return makeRoom(0, work);
+    }
+
+    /** As {@link #add}, for rows of the subtotals' tile, whose first is of this group. Its keys cannot fault. */
+    void addSubtotals(Subtotals totals, int firstGroup, int[] rows, int[] slots, int count, FoldWorkspace work) {
+        ColumnVector[] keyColumns = new ColumnVector[keyCount];
+        Arrays.setAll(
+                keyColumns,
+                key -> work.evaluator.evaluate(
+                        template.shape.columns().get(key), totals.tile.batch, rows, count, (at, faults) -> {}));
+        boolean fits = findCells(keyColumns, rows, slots, count, work);
+        work.evaluator.release();
+        for (int state = 0; fits && state < template.shape.states().size(); state++) {
+            FoldShape.State own = template.shape.states().get(state);
+            int offset = template.layout.offsetOf(state);
+            int shift = totals.layout.offsetOf(totals.states.indexOf(own)) - offset;
+            for (int i = 0; i < count; i++) {
+                work.steps[i] = (firstGroup + rows[i]) * totals.layout.wordCount() + shift;
+            }
+            CellLayout.stateOf(own.kind()).merge(totals.cells, work.steps, work.cells, count, cells(), offset);
+        }
     }
 
     CellArena cells() {

@@ -128,14 +128,14 @@ final class SweptFolds {
     }
 
     /** Comes before the index has matched the block. */
-    void onBlock(RowBlock block) {
+    void onBlock(RowBlock block, boolean foldsMayMove) {
         rows += block.count;
         boolean isDue = (sweep != null || mixedCount >= work.sweeps.rules.fewestFolds())
                 && (changes > plans.size() / PLANS_FOR_A_CHANGE || rows >= reviewAtRows);
         if (isDue || sample != null) {
             addToSample(block);
         }
-        if (sweep != null && sweep.hasRows()) {
+        if (!foldsMayMove || (sweep != null && sweep.hasRows())) {
             return;
         }
         for (SweepPlan plan : leaving) {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * The short way, for the commonest filters of one template: a column that equals a constant, a threshold, or both. One pass takes rows
  * straight to their slots. Thresholds under one constant form a ladder, on which a row costs one match.
  */
-final class KeyRoute {
+public final class KeyRoute {
     static final int NO_DIMENSION = -1;
 
     /** Bounds what it costs to add a rung. */
@@ -57,7 +57,7 @@ final class KeyRoute {
         }
     }
 
-    private final Shape shape;
+    final Shape shape;
 
     /** To slots, or to ladders if there are thresholds. */
     private final LongTable targets = new LongTable();
@@ -70,14 +70,31 @@ final class KeyRoute {
 
     private final IntArrayList freeLadders = new IntArrayList();
     private int ladderLimit;
+    private boolean isClosed;
     private final BitSet changedLadders = new BitSet();
 
     KeyRoute(Shape shape) {
         this.shape = shape;
     }
 
+    public int template() {
+        return shape.template;
+    }
+
+    public int keyCount() {
+        return targets.size();
+    }
+
+    /** It takes no new filter while it has yet to see rows that the tree has seen, since one may be planned again between blocks. */
+    public void setClosed(boolean closed) {
+        isClosed = closed;
+    }
+
     /** Returns false if there is no room for it. */
     boolean add(Place place) {
+        if (isClosed) {
+            return false;
+        }
         int target = targets.get(place.key);
         if (shape.bounded == NO_DIMENSION) {
             if (target == LongTable.ABSENT) {
@@ -127,7 +144,7 @@ final class KeyRoute {
         return !targets.isEmpty();
     }
 
-    void match(int[] rows, int count, MatchWorkspace work, MatchSink sink) {
+    void match(int[] rows, int count, MatchWorkspace work, MatchSink.Matches sink) {
 
         Pairs found = work.delivered;
         found.count = 0;

@@ -58,6 +58,10 @@ final class LongTable {
         return values.isEmpty();
     }
 
+    int size() {
+        return values.size();
+    }
+
     int[] values() {
         return values.values().toIntArray();
     }

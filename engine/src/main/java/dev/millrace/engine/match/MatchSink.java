@@ -4,6 +4,11 @@ package dev.millrace.engine.match;
 public interface MatchSink {
     int NO_SLOT = -1;
 
+    /** All that a {@link KeyRoute} without thresholds has to tell. See {@link MatchSink#matched}. */
+    interface Matches {
+        void matched(int template, int[] rows, int[] slots, int count);
+    }
+
     /**
      * Each {@code rows[i]} passes the filter of the fold in {@code slots[i]}. Rows come in any order, and may repeat.
      */

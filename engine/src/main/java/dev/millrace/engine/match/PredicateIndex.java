@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashSet;
@@ -116,11 +117,41 @@ public final class PredicateIndex {
 
     /** Tells the sink of every fold that each of these rising rows passes, once. */
     public void match(ColumnBatch batch, int[] rows, int count, MatchWorkspace work, MatchSink sink) {
+        match(batch, rows, count, List.of(), work, sink);
+    }
+
+    /** The routes whose filters are only {@link #keyOf a key} that equals a constant. They last until a filter is removed. */
+    public List<KeyRoute> routesByKeyAlone() {
+        List<KeyRoute> found = new ArrayList<>(routes.values());
+        found.removeIf(route -> route.shape.bounded() != KeyRoute.NO_DIMENSION
+                || dimensions.get(route.shape.keyed()).source.kind() != Dimension.Kind.VALUE);
+        return found;
+    }
+
+    public Expr keyOf(KeyRoute route) {
+        return dimensions.get(route.shape.keyed()).source.value();
+    }
+
+    /** For some of the {@link #routesByKeyAlone}. The batch needs only their keys' columns. */
+    public void matchOnly(
+            List<KeyRoute> some,
+            ColumnBatch batch,
+            int[] rows,
+            int count,
+            MatchWorkspace work,
+            MatchSink.Matches sink) {
+        work.block.begin(dimensions, batch, rows, count);
+        some.forEach(route -> route.match(rows, count, work, sink));
+    }
+
+    /** For all but some routes. */
+    public void match(
+            ColumnBatch batch, int[] rows, int count, List<KeyRoute> leftOut, MatchWorkspace work, MatchSink sink) {
         int[] left = rows;
         int leftCount = count;
         while (leftCount > 0) {
             int taken = review.rowsLeft() < MOST_ROWS_APART ? Math.min(leftCount, review.rowsLeft()) : leftCount;
-            matchTogether(batch, left, taken, work, sink);
+            matchTogether(batch, left, taken, leftOut, work, sink);
             planAgain(review.onRows(taken));
             left = taken < leftCount ? Arrays.copyOfRange(left, taken, leftCount) : left;
             leftCount -= taken;
@@ -128,11 +159,13 @@ public final class PredicateIndex {
         routes.values().forEach(route -> route.tellOfLadders(sink));
     }
 
-    private void matchTogether(ColumnBatch batch, int[] rows, int count, MatchWorkspace work, MatchSink sink) {
+    private void matchTogether(ColumnBatch batch, int[] rows, int count, List<KeyRoute> leftOut, MatchWorkspace work, MatchSink sink) {
         work.block.begin(dimensions, batch, rows, count);
         routes.values().forEach(route -> route.tellOfLadders(sink));
         for (KeyRoute route : routes.values()) {
-            route.match(rows, count, work, sink);
+            if (!leftOut.contains(route)) {
+                route.match(rows, count, work, sink::matched);
+            }
         }
         if (terms.liveCount() > 0) {
             tree.tidyBooklets();

@@ -1,0 +1,171 @@
+package dev.millrace.engine.fold;
+
+import dev.millrace.engine.aggregate.Arguments;
+import dev.millrace.engine.aggregate.CellLayout;
+import dev.millrace.engine.aggregate.Cells;
+import dev.millrace.engine.aggregate.CutSum;
+import dev.millrace.engine.aggregate.StateKind;
+import dev.millrace.engine.match.Pairs;
+import dev.millrace.engine.sharing.FoldShape;
+import dev.millrace.records.ColumnBatch;
+import dev.millrace.records.ColumnType;
+import dev.millrace.records.ColumnVector;
+import dev.millrace.records.encoding.TextPool;
+import dev.millrace.sql.plan.Expr;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Rows added up by one or two columns, before any filter has seen them. Each distinct pair of values is a <em>group</em>, with a cell and a copy of its first row. */
+final class Subtotals {
+    static final int MOST_COLUMNS = 2;
+
+    private static final int MOST_GROUPS = 1 << 14;
+    private static final int PLACE_BITS = 14;
+    private static final int PLACE_WORDS = 3;
+    private static final long SPREAD = 0x9E3779B97F4A7C15L;
+
+    final List<Expr.Input> columns;
+    final List<FoldShape.State> states;
+    final CellLayout layout;
+    final Cells cells = new Cells(0);
+
+    /** By group. */
+    final KeptRows firstRows;
+
+    /** Room for a block of those. */
+    final KeptRows tile;
+
+    int rowCount;
+
+    /**
+     * By a hash of the first column, which is the finer: the two values and the cell of the newest group that had it. Older ones are not found
+     * again. An empty place has a value that belongs elsewhere.
+     */
+    private final long[] places = new long[PLACE_WORDS << PLACE_BITS];
+
+    private final IntArrayList usedPlaces = new IntArrayList();
+
+    private final CutSum[] sums;
+
+    /** The states count rows, or take a column as it is. */
+    Subtotals(List<Expr.Input> columns, List<FoldShape.State> states) {
+        this.columns = columns;
+        this.states = states;
+        layout = new FoldShape(List.of(), states).newLayout();
+        firstRows = new KeptRows(columns);
+        tile = new KeptRows(columns);
+        sums = new CutSum[states.size()];
+        Arrays.setAll(sums, state -> new CutSum(cells, layout.wordCount(), layout.offsetOf(state)));
+        empty(placeOf(0));
+    }
+
+    boolean hasRoomForABlock() {
+        return firstRows.count + Pairs.CAPACITY <= MOST_GROUPS && rowCount + Pairs.CAPACITY <= CutSum.MOST_ROWS;
+    }
+
+    /** Takes the batch's first so many rows. Returns false, and adds none, if a value of the columns is NULL or is a text without a tag. */
+    boolean tryToAdd(ColumnBatch batch, int count, FoldWorkspace work) {
+        ColumnVector first = batch.column(columns.get(0).index());
+        ColumnVector last = batch.column(columns.get(columns.size() - 1).index());
+        if (!hasCodes(first, count) || !hasCodes(last, count)) {
+            return false;
+        }
+        findCells(codesOf(first), codesOf(last), count, work.cells, work.positions);
+        firstRows.add(batch, work.positions, 0, usedPlaces.size() - firstRows.count);
+        if (firstRows.count * layout.wordCount() > cells.capacity()) {
+            cells.resize(Math.min(MOST_GROUPS, 2 * firstRows.count) * layout.wordCount());
+        }
+        for (int state = 0; state < states.size(); state++) {
+            add(state, batch, count, work);
+        }
+        rowCount += count;
+        return true;
+    }
+
+    /** Comes before the cells are read. */
+    void finish() {
+        for (CutSum sum : sums) {
+            sum.finish(firstRows.count);
+        }
+    }
+
+    void clear() {
+        usedPlaces.forEach((int place) -> empty(place));
+        usedPlaces.clear();
+        cells.clear(0, firstRows.count * layout.wordCount());
+        Arrays.stream(sums).forEach(CutSum::reset);
+        firstRows.clear();
+        rowCount = 0;
+    }
+
+    long retainedBytes() {
+        return (long) Long.BYTES * places.length
+                + (long) Integer.BYTES * usedPlaces.elements().length
+                + cells.retainedBytes()
+                + firstRows.retainedBytes()
+                + tile.retainedBytes();
+    }
+
+    /** Lists the rows that begin groups too. */
+    private void findCells(long[] firsts, long[] lasts, int count, int[] into, int[] newRows) {
+        long[] table = places;
+        for (int row = 0; row < count; row++) {
+            int place = placeOf(firsts[row]);
+            if (table[place] != firsts[row] || table[place + 1] != lasts[row]) {
+                table[place] = firsts[row];
+                table[place + 1] = lasts[row];
+                table[place + 2] = (long) usedPlaces.size() * layout.wordCount();
+                newRows[usedPlaces.size() - firstRows.count] = row;
+                usedPlaces.add(place);
+            }
+            into[row] = (int) table[place + 2];
+        }
+    }
+
+    /** Only a sum of doubles ever uses its {@link CutSum}. */
+    private void add(int state, ColumnBatch batch, int count, FoldWorkspace work) {
+        FoldShape.State own = states.get(state);
+        ColumnVector values = own.argument() instanceof Expr.Input input ? batch.column(input.index()) : work.noValues;
+        if (own.kind() != StateKind.DOUBLE_SUM
+                || values.mayHaveNulls
+                || !sums[state].tryToAdd(values.doubles, work.cells, count)) {
+            sums[state].finish(firstRows.count);
+            StateForm.addKnown(
+                    CellLayout.stateOf(own.kind()),
+                    new Arguments(values, row -> Arguments.NO_STAMP, row -> 0),
+                    work.everyRow,
+                    work.cells,
+                    count,
+                    cells,
+                    layout.offsetOf(state),
+                    work.known);
+        }
+    }
+
+    private void empty(int place) {
+        places[place] = place == placeOf(0) ? 1 : 0;
+    }
+
+    private static boolean hasCodes(ColumnVector values, int count) {
+        boolean isText = values.type == ColumnType.VARCHAR;
+        if (values.mayHaveNulls || (isText && values.tags.length == 0)) {
+            return false;
+        }
+        for (int row = 0; isText && row < count; row++) {
+            if (values.tags[row] == TextPool.NO_TAG) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static long[] codesOf(ColumnVector values) {
+        return values.type == ColumnType.VARCHAR ? values.tags : values.longs;
+    }
+
+    /** Fibonacci hashing, which spreads runs of consecutive ids with hardly a collision. */
+    private static int placeOf(long key) {
+        return PLACE_WORDS * (int) ((key * SPREAD) >>> -PLACE_BITS);
+    }
+}

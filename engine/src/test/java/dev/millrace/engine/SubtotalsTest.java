@@ -1,0 +1,112 @@
+package dev.millrace.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.records.wire.Bytes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A large batch is added up by its keys before it is matched. That gives what the same rows do in batches too small for it. */
+class SubtotalsTest {
+    private static final long NOW = 1_000_000;
+    private static final String SECOND = TestStream.hop(1000, 1000);
+    private static final int SMALL_BATCH = 500;
+
+    private record Folded(Map<String, String> contents, long work) {}
+
+    private final TestStream stream =
+            TestStream.of(0, "k BIGINT, area INT, site VARCHAR, x DOUBLE, y DOUBLE, n BIGINT");
+    private final List<String> selects = new ArrayList<>();
+
+    static IntStream seeds() {
+        return IntStream.range(0, 2 * Integer.getInteger("engine.seeds", 6));
+    }
+
+    @Test
+    void fewKeysCostLessAndManyNoMore() {
+        addTotalsBy("k", String::valueOf);
+        Random random = new Random(1);
+        List<Object[]> few = rows(40_000, i -> row(random.nextInt(100), 1 + random.nextDouble(), random));
+        assertThat(fold(few, few.size()).work).isLessThan(fold(few, SMALL_BATCH).work * 9 / 10);
+        List<Object[]> many = rows(200_000, i -> row(random.nextInt(1_000_000), 1, random));
+        assertThat(fold(many, 2000).work).isLessThan(fold(many, SMALL_BATCH).work * 2);
+    }
+
+    @Test
+    void theMostRowsOfTheLargestValuesAddUpExactly() {
+        addTotalsBy("k", String::valueOf);
+        Random random = new Random(1);
+        check(rows(300_000, i -> row(0, i < 2048 ? Math.nextUp(0x1p-30) + i % 2 : -Math.nextDown(64.0), random)));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void anyValuesAndKeys(int seed) {
+        Random random = new Random(seed * 7919L);
+        if (seed % 3 == 0) {
+            addTotalsBy("site", key -> "'s" + key + "'");
+        } else {
+            addTotalsBy(seed % 3 == 1 ? "k" : "k / 2", String::valueOf);
+        }
+        int keys = List.of(30, 300, 40_000).get(random.nextInt(3));
+        int exponent = List.of(0, 0, -1060, -790, 795, 1000).get(random.nextInt(6));
+        int spread = List.of(1, 20, 36, 60).get(random.nextInt(4));
+        int gap = List.of(3000, 20_000, 1_000_000).get(random.nextInt(3));
+        check(rows(40_000, i -> {
+            double size = Math.scalb(random.nextDouble() - 0.3, exponent - random.nextInt(spread));
+            Object[] row = row(random.nextInt(keys), random.nextInt(9) == 0 ? 0 : size + 0.0, random);
+            if (random.nextInt(gap) == 0) {
+                row[random.nextInt(row.length)] = null;
+            } else if (random.nextInt(gap) == 0) {
+                row[1] = 3L;
+                row[3] = Math.scalb(size, 12) + 0.0;
+            }
+            return row;
+        }));
+    }
+
+    private void check(List<Object[]> rows) {
+        Map<String, String> expected = fold(rows, SMALL_BATCH).contents;
+        assertThat(expected).isNotEmpty();
+        assertThat(fold(rows, rows.size()).contents).isEqualTo(expected);
+    }
+
+    private void addTotalsBy(String key, IntFunction<String> literal) {
+        for (int i = 0; i < 40; i++) {
+            String own = SECOND + "WHERE " + key + " = " + literal.apply(i) + " GROUP BY window_end";
+            selects.add("SELECT AVG(x)" + own);
+            selects.add("SELECT COUNT(*), SUM(y), SUM(x)" + own);
+            selects.add("SELECT MIN(x), COUNT(y), SUM(n), VARIANCE(y)" + own + ", area");
+            selects.add("SELECT LAST_VALUE(n)" + own);
+            selects.add("SELECT SUM(x)" + SECOND + "WHERE area = " + i + " GROUP BY window_end, " + key);
+        }
+    }
+
+    private static Object[] row(int key, double x, Random random) {
+        return new Object[] {(long) key, key / 5L, "s" + key, x, random.nextInt(3000) / 10.0, random.nextLong()};
+    }
+
+    private static List<Object[]> rows(int count, IntFunction<Object[]> row) {
+        return IntStream.range(0, count).mapToObj(row).toList();
+    }
+
+    private Folded fold(List<Object[]> rows, int batchRows) {
+        MegaGraph graph = Engine.newGraph(1);
+        for (int id = 0; id < selects.size(); id++) {
+            graph.add(stream.query(id, 0, 1, selects.get(id)));
+        }
+        MegaGraph.Fold fold = graph.open(Lane.WHOLE_SECONDS, NOW + 1000);
+        for (int first = 0; first < rows.size(); first += batchRows) {
+            Bytes batch = stream.encode(rows.subList(first, Math.min(rows.size(), first + batchRows)));
+            graph.fold(new LoggedRows(0, stream.schema(), NOW, first, batch, new int[0]), List.of(fold));
+        }
+        return new Folded(PartialContents.of(Lane.WHOLE_SECONDS, fold.finish().get(0)), graph.work());
+    }
+}
