@@ -20,5 +20,7 @@ whether its subtotals paid, and why they are tried ever more seldom where they d
 **Exact sums.** Adding a large constant to a double rounds it at a fixed bit, and leaves that part in the low bits of the sum. So both parts add up as integers, which can also be taken back if a value turns out
 not to fit. Sizes may differ by 2^35. Past that, or with a NULL, the state goes on in the usual way.
 
+**Filters that move.** The index may plan a filter again between blocks. One that joined a route then would meet the earlier rows twice, so a route takes no new filter while it has subtotals to come.
+
 **Not built.** Narrow cells, and thresholds on the encoded digits. What is left of 82 ns is decoding 14, the subtotals 25, the ladder and the sums by meter 38, and alerts 5. No loop there takes over 10 ns, and this machine's
 noise hides a gain of less than 5.

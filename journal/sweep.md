@@ -38,3 +38,24 @@ with the writing of the partial, against 15 to 35 for that alone. The index coul
 **A mistake.** The first version counted the room that it kept for rows as rows that wait. Under a node's limit of 32 MB, every block was then swept alone. The benchmark had no limit, and only a cluster's profile showed it.
 
 **Not swept:** alerts, patterns, folds that join a table, lanes that close at each tick, and filters with no range, value or short list.
+
+## On a cluster, it is not enough
+
+The aim was 1.5M records a second on three nodes and 8 cores. These are single runs of 40,000 queries, under a profiler, while other work kept all 32 of the VM's cores busy. Neither was checked, since both were cut short.
+
+| Build | Seed, offered | Taken, in each 5 s | Cores: folding, merging, closing, collector |
+|---|---|---|---|
+| With the mistake above | 102, 1.5M/s | 139,000 to 322,000/s | 2.2, 1.4, not noted, 0.8 |
+| Without it, and with no extra workers on full cores | 103, 1M/s | 110,000 to 315,000/s | 1.45, 1.15, 1.04, 1.1 |
+
+So windows now cost more than folding. Both costs are mostly fixed: each sweep visits nearly every fold that has a row, and each worker's partials are merged by three replicas. Seed 103 has 186,000 members and 42 matches a record,
+and two thirds of its closing is rankings over many groups, which rings of a few dozen groups would not serve. The profile of a close is flat, with no method over 7%.
+
+| Tried, or not | Finding |
+|---|---|
+| Finishing only the aggregates that a ranking reads, and states as a class in place of an interface | Windows cost 664 ns a record against 636, with merging 620 against 598 beside it. No gain, so it was dropped |
+| A buffer for each lane, so that whole seconds are swept less often | Not built. On paper it halves the visits at 200,000 rows a second, and the extra sorts cost more than that at 500,000 |
+| Rings for folds without keys | Not built. Those folds were 0.6 of the 2.2 cores of windows |
+| Sliding only the state that is ranked by, and the others for the winners alone | Not built. It could save a third of a close, but an overflow in a loser's sum would no longer be counted |
+
+A run of 10,000 queries at seed 211, with a node killed and restarted, had 260,050 windows checked, and none wrong or missing. Its machine was starved, so its delays mean nothing.

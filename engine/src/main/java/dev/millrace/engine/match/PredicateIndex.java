@@ -159,7 +159,8 @@ public final class PredicateIndex {
         routes.values().forEach(route -> route.tellOfLadders(sink));
     }
 
-    private void matchTogether(ColumnBatch batch, int[] rows, int count, List<KeyRoute> leftOut, MatchWorkspace work, MatchSink sink) {
+    private void matchTogether(
+            ColumnBatch batch, int[] rows, int count, List<KeyRoute> leftOut, MatchWorkspace work, MatchSink sink) {
         work.block.begin(dimensions, batch, rows, count);
         routes.values().forEach(route -> route.tellOfLadders(sink));
         for (KeyRoute route : routes.values()) {
