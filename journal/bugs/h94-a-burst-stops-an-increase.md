@@ -1,12 +1,24 @@
 # H94: rows that land at once can stop a query that cannot be split
 
-**Open.** A model found it by testing [H41's fix](h41-waits-that-are-not-cut.md) on other kinds of query.
+**Fixed for a query that is large already, and open for one that is not.** A model found it by testing [H41's fix](h41-waits-that-are-not-cut.md) on other kinds of query.
 
 **How it shows.** A node of 256 MiB ran an `INCREASE` for 50,000 meters, on a watermark that follows the data. `ingest` then sent a minute of their readings, 3 million rows, and the query stopped with "one step of it takes 27549308 bytes or more".
 Release 0.5.0 gave the same figure. In the simulator the backlog of a 25 s stall does it too, and a burst also stops a grouped query with `ORDER BY`. The same stall on a watermark that follows arrival stopped neither, and a plain grouped query outlived all of these.
 
 **Cause,** by reading. The rows of many windows land within one epoch, and these plans are not split by key. `BacklogPace` refuses rows only while a watermark stands still, and here it moves with them.
 
-**What was weighed.** No fix was tried. To pace a moving watermark needs a bound on the rows of each epoch, which would slow every replay. To split the steps of an `INCREASE` by key would spread it as a grouped query is, but would not help `ORDER BY`.
+**Fix.** `BacklogPace` also bounds the rows of each second, on a stream whose watermark follows its data and that has a large query which cannot be split. The bound is the room that the step has left, over what a row costs.
+That cost is learnt only while the watermark keeps to the clock's pace: in a replay the rows are gone by the next report, so they would seem ever cheaper. With no such time it is taken as 256 bytes.
+The bound is never under twice the stream's usual second, so a steady stream is not refused, and can double every few seconds.
 
-**Test.** `HeldStateTest.norDoesOneStopAnIncrease`.
+| Also considered | Against it |
+|---|---|
+| Split an `INCREASE` by key | Its rows are in order of time, so slices cannot be laid end to end. Nor would it help `ORDER BY` or an alarm |
+| Pace only once the watermark races | A stall's whole backlog can land in the first tick |
+| Pace by the plan, before any report | A filter may make nearly all rows free. At 256 bytes each, a heap of 1 GiB would cap every such stream at some 300,000 rows a second |
+
+**What is left.** A query with little state has no bound, so a file that is its first input still stops it. A step that is too large could instead be worked in parts, a few batches at a time, with windows closed between them.
+
+**Cost.** Such a stream's replays are slower, and each of its ticks has one more decision. The fix was shown only in the simulator.
+
+**Tests.** `HeldStateTest.norDoesOneStopAnIncrease`. The one after it is marked.

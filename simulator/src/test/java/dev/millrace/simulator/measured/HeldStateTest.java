@@ -26,6 +26,9 @@ final class HeldStateTest {
     private static final String ALARM =
             "CREATE ALARM sag ON " + SECONDS + " PER meter RAISE WHEN AVG(volts) < 207 FOR 3 SECONDS";
 
+    private static final String INCREASE = "CREATE QUERY used AS SELECT meter, INCREASE(volts) AS x FROM " + SECONDS
+            + " GROUP BY window_end, meter HAVING x > 207";
+
     @Test
     void theHoldEndsBeforeItStopsAnAlarm() {
         assertCutShort(afterAPause(3500, ALARM));
@@ -100,22 +103,44 @@ final class HeldStateTest {
     }
 
     @Test
-    @KnownBug(value = "H94", shows = "stopped by rows that came at once")
     void norDoesOneStopAnIncrease() {
-        Desk desk = underLoad(
-                "ts",
-                3000,
-                "CREATE QUERY used AS SELECT meter, INCREASE(volts) AS x FROM " + SECONDS
-                        + " GROUP BY window_end, meter HAVING x > 207",
-                HeldStateTest::sendUntilTaken);
+        Desk desk = underLoad("ts", 3000, INCREASE, HeldStateTest::sendUntilTaken);
         desk.fleet.hosts().forEach(host -> host.machine().pause());
         desk.world.runFor(25_000);
         desk.fleet.hosts().forEach(host -> host.machine().resume());
-        desk.world.runFor(10_000);
+        desk.world.runFor(40_000);
 
         assertThat(desk.status().stoppedQueries())
                 .as("stopped by rows that came at once")
                 .isEmpty();
+        assertThat(desk.view(0).nextOffset(0))
+                .as("the rows that were taken in the end")
+                .isGreaterThan(3000L * 80);
+    }
+
+    @Test
+    @KnownBug(value = "H94", shows = "stopped by its first rows")
+    void norOneThatHasHadNoRowsBefore() {
+        Desk desk = new Desk(
+                Shape.ofNodes(3).withHeap(12 << 20),
+                "CREATE STREAM s (ts TIMESTAMP, meter BIGINT, volts DOUBLE, WATERMARK FOR ts AS ts - INTERVAL '2' SECOND);"
+                        + INCREASE);
+        for (int second = 0; second < 25; second++) {
+            long stamp = desk.now() - 1000L * (25 - second);
+            sendUntilTaken(desk, readingsOf(3000, stamp), new ProducerNumber("meters", second));
+        }
+        desk.world.runFor(15_000);
+
+        assertThat(desk.status().stoppedQueries())
+                .as("stopped by its first rows")
+                .isEmpty();
+    }
+
+    private static Bytes readingsOf(int meters, long stamp) {
+        String csv = IntStream.range(0, meters)
+                .mapToObj(meter -> stamp + "," + meter + ",230.5\n")
+                .collect(Collectors.joining("", "ts,meter,volts\n", ""));
+        return Bytes.of(csv.getBytes(StandardCharsets.UTF_8));
     }
 
     private static void assertCutShort(Desk desk) {
@@ -156,13 +181,7 @@ final class HeldStateTest {
                 Shape.ofNodes(3).withHeap(12 << 20),
                 "CREATE STREAM s (ts TIMESTAMP, meter BIGINT, volts DOUBLE," + " WATERMARK FOR ts AS " + watermark
                         + " - INTERVAL '2' SECOND);" + queries);
-        desk.world.every(1000, () -> {
-            String csv = IntStream.range(0, meters)
-                    .mapToObj(meter -> desk.now() + "," + meter + ",230.5\n")
-                    .collect(Collectors.joining("", "ts,meter,volts\n", ""));
-            Bytes body = Bytes.of(csv.getBytes(StandardCharsets.UTF_8));
-            send.accept(desk, body);
-        });
+        desk.world.every(1000, () -> send.accept(desk, readingsOf(meters, desk.now())));
         desk.world.runFor(20_000);
         assertThat(desk.status().stoppedQueries())
                 .as("stopped while all was well")

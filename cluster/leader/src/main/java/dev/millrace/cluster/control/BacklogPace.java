@@ -9,6 +9,7 @@ import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.ShardId;
+import dev.millrace.cluster.view.WatermarkTrail;
 import dev.millrace.engine.Engine;
 import dev.millrace.engine.FoldCost;
 import dev.millrace.records.Watermark;
@@ -25,6 +26,9 @@ import java.util.function.Consumer;
 /**
  * Lets no more rows into a stream whose watermark stands still than its large queries have room for. A backlog lands faster than their
  * sizes are reported, so this counts rows, and learns from the reports what a row costs. Rows that are in the log cannot be taken back.
+ *
+ * <p>A watermark that follows the data moves with a backlog, so nothing piles up. But each second's rows are one step, and a query that
+ * cannot be split by key must have room for it. So such a stream also has a bound on the rows of a second.
  */
 final class BacklogPace {
     /** A fork that keeps up has reported by then. One that does not must not keep the stream's other queries from their rows. */
@@ -40,6 +44,17 @@ final class BacklogPace {
 
     /** The last batch that is let in may pass the allowance. */
     private static final double USABLE = 0.8;
+
+    /** A stream may always grow by so much over its usual second. Its queries then outgrow their room as for any growth. */
+    private static final int USUAL_SECONDS_IN_BURST = 2;
+
+    private static final long LEAST_BURST_ROWS = 1000;
+
+    /** Over so long, a watermark that keeps to the clock's pace moves by between half and twice as much. */
+    private static final long CALM_MS = 3000;
+
+    /** No report names a stream's folds in a stall, or while their shard is split. Its bound is kept for so many reviews. */
+    private static final int REVIEWS_WITH_NO_PILE = 100;
 
     private record Subject(ShardId shard, long queryId) {}
 
@@ -65,6 +80,27 @@ final class BacklogPace {
         long allowedBefore = Long.MAX_VALUE;
         long hadRoomAt;
 
+        /** The most rows in a second, and whether that was worked out while the data kept to the clock's pace. */
+        long burstRows = Long.MAX_VALUE;
+
+        boolean isBurstMeasured;
+        int reviewsWithNoPile;
+
+        /** The second that the view is in, and the stream's next offset as that began. */
+        long second;
+
+        long secondOffset;
+
+        /** The last second in which its watermark stood still. */
+        long stoodStillIn = -1;
+
+        /** As of the tick before. */
+        long lastOffset;
+
+        boolean isIdle() {
+            return piles.isEmpty() && (burstRows == Long.MAX_VALUE || reviewsWithNoPile >= REVIEWS_WITH_NO_PILE);
+        }
+
         long offsetAt(long time) {
             return Objects.requireNonNullElse(trail.floorEntry(time), trail.firstEntry())
                     .getValue();
@@ -89,10 +125,23 @@ final class BacklogPace {
     /** For each tick. */
     void pace(Consumer<Decision> decide) {
         streams.forEach((streamId, stream) -> {
-            if (stream.allowedBefore != Long.MAX_VALUE && waits.standsStill(streamId)) {
-                decide.accept(new Decision.RowsAllowed(streamId, stream.allowedBefore));
+            long endOfBurst = endOfBurst(streamId, stream);
+            stream.stoodStillIn = waits.standsStill(streamId) ? stream.second : stream.stoodStillIn;
+            // The windows that the end of a wait frees close only after that second's rows have been added to them.
+            long before = stream.stoodStillIn == stream.second ? stream.allowedBefore : endOfBurst;
+            if (before != Long.MAX_VALUE) {
+                decide.accept(new Decision.RowsAllowed(streamId, before));
             }
         });
+    }
+
+    private long endOfBurst(int streamId, Paced stream) {
+        if (stream.second != view.time() / SECOND) {
+            stream.second = view.time() / SECOND;
+            stream.secondOffset = stream.lastOffset;
+        }
+        stream.lastOffset = view.nextOffset(streamId);
+        return stream.burstRows == Long.MAX_VALUE ? Long.MAX_VALUE : stream.secondOffset + stream.burstRows;
     }
 
     /** Adds the streams whose rows have been refused for too long. */
@@ -111,11 +160,13 @@ final class BacklogPace {
                     .ifPresent(usage -> weigh(shard, usage));
         }
         // While a shard is split, no report names its folds.
-        streams.entrySet().removeIf(each -> each.getValue().piles.isEmpty() && !waits.standsStill(each.getKey()));
+        streams.entrySet().removeIf(each -> each.getValue().isIdle() && !waits.standsStill(each.getKey()));
         streams.forEach((streamId, stream) -> {
             if (!stream.piles.isEmpty()) {
                 stream.allowedBefore = allowance(streamId, stream.piles, usedBytes);
+                boundBursts(streamId, stream, usedBytes);
             }
+            stream.reviewsWithNoPile = stream.piles.isEmpty() ? stream.reviewsWithNoPile + 1 : 0;
             if (view.nextOffset(streamId) < stream.allowedBefore || !waits.standsStill(streamId)) {
                 stream.hadRoomAt = view.time();
             } else if (view.time() - stream.hadRoomAt > LONGEST_REFUSAL_MS) {
@@ -197,6 +248,7 @@ final class BacklogPace {
         Paced stream = new Paced();
         stream.trail.put(view.time(), view.nextOffset(streamId));
         stream.movedAt = stream.hadRoomAt = view.time();
+        stream.lastOffset = view.nextOffset(streamId);
         return stream;
     }
 
@@ -220,14 +272,50 @@ final class BacklogPace {
                 allowed =
                         Math.min(allowed, firstOffset + USABLE * new ShardBudget(1, roomBytes).spareBytes(used) / rate);
                 if (!Engine.splitsByKey(pile.query.registration().wholePlan())) {
-                    long stateLimit = roomBytes + evidence.accountsOf(member).stateBesideWindows();
-                    long mostBytes =
-                            MemoryAccount.mostStateBytes(stateLimit, roomBytes - othersBytes, waits.isHeld(streamId));
+                    long mostBytes = mostBytesOn(member, progress, usedBytes, waits.isHeld(streamId));
                     allowed = Math.min(
                             allowed, pile.size.offset + (USABLE * mostBytes - pile.size.bytes) / pile.bytesPerRow);
                 }
             }
         }
         return (long) allowed;
+    }
+
+    /** A backlog's rows are gone by the next report, so what a row costs is learnt only while the data keeps to the clock's pace. */
+    private void boundBursts(int streamId, Paced stream, Map<Integer, Long> usedBytes) {
+        Watermark rule = view.catalog().stream(streamId).schema().watermark();
+        if (rule == null || !rule.followsData()) {
+            return;
+        }
+        WatermarkTrail marks = view.watermarks(streamId);
+        long movedMs = marks.at(view.time()) - marks.at(view.time() - CALM_MS);
+        boolean isCalm = movedMs >= CALM_MS / 2 && movedMs <= 2 * CALM_MS;
+        if (!isCalm && stream.isBurstMeasured) {
+            return;
+        }
+        long usualRows = (view.nextOffset(streamId) - stream.offsetAt(view.time() - CALM_MS)) * SECOND / CALM_MS;
+        double rows = Double.MAX_VALUE;
+        for (Pile pile : stream.piles) {
+            for (Member member : view.replicaMembers(pile.shard.partition())) {
+                NodeReport.ShardProgress progress = member.up() ? evidence.progressOf(member, pile.shard) : null;
+                if (progress != null
+                        && !Engine.splitsByKey(pile.query.registration().wholePlan())) {
+                    double freeBytes = USABLE * mostBytesOn(member, progress, usedBytes, false) - pile.size.bytes;
+                    rows = Math.min(rows, freeBytes / (isCalm ? Math.max(1, pile.bytesPerRow) : MOST_ASSUMED_BYTES));
+                }
+            }
+        }
+        stream.isBurstMeasured = isCalm;
+        stream.burstRows = Math.max((long) rows, isCalm ? 1 + USUAL_SECONDS_IN_BURST * usualRows : LEAST_BURST_ROWS);
+    }
+
+    /** What a fork that cannot be split may hold there. */
+    private long mostBytesOn(
+            Member member, NodeReport.ShardProgress progress, Map<Integer, Long> usedBytes, boolean isPassing) {
+        long roomBytes = progress.usage().roomBytes();
+        long othersBytes =
+                usedBytes.getOrDefault(member.id(), 0L) - progress.usage().stateBytes();
+        long stateLimit = roomBytes + evidence.accountsOf(member).stateBesideWindows();
+        return MemoryAccount.mostStateBytes(stateLimit, roomBytes - othersBytes, isPassing);
     }
 }

@@ -66,7 +66,7 @@ public final class BatchJudge {
                     && batch.requests().stream().anyMatch(request -> request.rowCount() > 0)) {
                 return new Outcome.Refused(
                         ErrorCode.OVERLOADED,
-                        "the windows that wait for the watermark of "
+                        "the windows on the measured time of "
                                 + view.catalog().stream(batch.streamId()).name().written()
                                 + " may have no room for more rows yet; nothing was applied");
             }
