@@ -32,3 +32,14 @@ So the light and the idle targets hold only once the compilers have finished, an
 | Asking how much of the disk is free | | 0.4% |
 
 All that could be taken from the last six rows is about 0.1 cores at 2M/s, so none was built. The rest goes with the number of ticks and of requests, and only fewer or larger ones would cut it.
+
+## A heap with room
+
+One run at 28M/s had a heap of 4 GiB with 2 GiB young, against the usual 1,600 and 400 MiB. The collector took 0.17 cores, but its pauses were 20 to 70 ms. With the usual heap they are 8 to 15 ms at 2M/s, and the worst 5 s there is to fall to 70 ms.
+So large a young generation also defeats `QuietCollector`, which makes at most 1 GiB of garbage: the first pauses under load took 22, 72 and 53 ms. The two runs had different rates, so they do not settle it, and the heap stays as it was.
+The next step is three nodes in one cluster with 400, 800 and 1,200 MiB young.
+
+## The limit at 28M/s
+
+On this VM no core was idle: the nodes took 7.6 of 8, and accepted 13 to 27M records a second. So the earlier run that had two cores idle was not reproduced. For the storm's first 6 s the optimising compilers took 1.1 to 1.6 of those cores, after a calm of only 8 s.
+Later the busiest node took 3.1 to 3.3 cores and the mean one 2.5. Folding was three quarters of the computing threads' time, and no loop was much over half busy.

@@ -17,8 +17,8 @@ Runs are `bench storm --nodes 12 --core-each --rate 5e6 --queries 20000 --produc
 | It hardly ran the engine | Folds and windows had 3 to 7% of the core. In the first 3 s of real load, 23% of their time was interpreted | `EngineDrill` folds, deals, combines, merges and closes on a clock of its own |
 | It had no reducers | Three nodes never need any | The throwaway nodes deal everything |
 | **The quick compiler was the queue, not the optimising one** | Owners compiled about 1,400 new methods in the first 4 s, with 35 to 55% of their core | All of the above. Now there are about 150 |
-| The optimising compiler took a third of the warm-up's core | It spent that on class loading and SQL, while the paths of records stayed interpreted | On one core it has a niceness of 15 from the start |
-| The warm-up went on after readiness | The core was full during registration, which took 11 s and not 6.5. The first records then met its teardown, and pauses of 55 to 90 ms for its garbage | It ends before readiness on any node, within 25 s |
+| The optimising compiler took a third of the warm-up's core | It spent that on class loading and SQL, while the paths of records stayed interpreted | On one core it has the load's niceness of 10, and 15 once the node is ready |
+| The warm-up went on after readiness | The core was full during registration, which took 11 s and not 6.5. The first records then met its teardown, and pauses of 55 to 90 ms for its garbage | It ends before readiness on any node |
 
 ## The runs
 
@@ -42,9 +42,21 @@ The driver shared its cores with other work in the first rows, and its own lag m
 | One node and not three, with that load | 29,000 requests |
 | Less inlining by the quick compiler, and lower thresholds for loops | 4.2 s of compiling for 13,700 methods, against 5.5 s for 12,800 |
 
+## With twice the queries
+
+That was not enough for 24 nodes and 40,000 queries. On a quiet 32-core VM, a shuffled calm still had 2,047 and 3,023 ms. On 12 nodes, shuffled input had 371 ms with 20,000 queries and no marks, and 1,431 ms with 40,000. We profiled the last.
+
+| Cause | How it showed | Change |
+|---|---|---|
+| The client had sent the registration to a second node | The first took 11 s, and a node that only compiles looks silent. The copy went on for 10 s after the answer, on half of that node's core, and its folds were the last of the first seconds | Long statements get a copy only once a probe of their node has failed |
+| The engine was not yet optimised | 60% of its time was in the quick compiler's code, and under 2% was interpreted. A full core left the optimising compiler time for 36 methods in 4 s | One or two cores may take 60 s. On one, the throwaway nodes end after 20,000 requests or 39 s, and the drill goes on until the compilers are done |
+| A one-core node had one computing thread and two for its disk | Found by reading: a long statement held up folds and windows until it had compiled, and a sync of the log could wait behind a snapshot | Two, which give way to the loop, and up to eight. Not measured by itself |
+
+Building the index on the first rows was no cause here: the first 3 s had much the same profile as the 5th to the 9th.
+
 ## Wrong guesses
 
-- **That the optimising compiler delays the first results.** It takes half of the core for the first 20 s of the run that had 303 ms, and the loop waits no longer for it. A node's code is about 30% slower until it is done.
+- **That the optimising compiler's own CPU delays the first results.** It takes half of the core for the first 20 s of the run that had 303 ms, and the loop waits no longer for it. But the code that it has yet to reach is slower: the loop's by 30%, and the engine's by two or three times. On a core that is full, that does delay them.
 - **That lower thresholds would stretch a small load.** At 20 calls and not 200, the quick compiler took 11 s of the warm-up, and as many methods were still new afterwards. A method costs about as much to compile as to interpret 200 times, so only loops got lower ones.
 - **That a longer wait had shown the warm-up to be enough.** The compilers were idle because the throwaway nodes had stalled. The warm-up now ends early only after 20,000 requests.
 
@@ -56,7 +68,7 @@ With everything optimised, the loop and the HTTP thread took 0.24 of a core agai
 
 ## What it costs
 
-A node of one or two cores is ready after 25 s and not 10, and a pinned one had no wait at all. A process cannot take its niceness back without privileges, so a one-core node that is overloaded from its first second optimises slowly.
+A node of one or two cores is ready after up to 60 s and not 10, and a pinned one had no wait at all. A process cannot take its niceness back without privileges, so a one-core node that is overloaded from its first second optimises slowly.
 
 ## Not built
 
@@ -64,5 +76,7 @@ A node of one or two cores is ready after 25 s and not 10, and a pinned one had 
 |---|---|
 | A slowed clock for the throwaway nodes | The client's timers would still fire. One node first was simpler, and enough |
 | The simulator as the load | At best twice as much work for a second of CPU, and the product would have to ship it |
+| Folding made-up rows through the real queries once they are registered | The benchmark leaves 2 s for it, a user may leave none, and the first rows' own work was not the cause |
+| Ending a copy's compilation when its client has gone | It would cover other clients too. A reply's cancellation does not reach the loop today |
 | Compiling a list of methods ahead | Java 17 allows that only through its testing interface |
 | The warm-up's classes in the class-data archive | About 1,300 classes and lambdas would load sooner, which is perhaps 2 s of one core. Each build's first run would take 5 s longer |

@@ -11,4 +11,6 @@ The calm's worst 5 s had a p99 of 4.8 and 17.7 s with the warm-up's limit at 25 
 The calm's worst 5 s had a p99 of 228, 252 and 353 ms with the limit at 25 s (ff47c21c), and 297, 252 and 283 ms with it at 60 s (f50e04f3). A run took only 3 s longer, so the compiler is idle by then anyway.
 What is left is code that only the real queries reach, and no wait for the made-up ones compiles that.
 
+**Since then.** On one or two cores the warm-up had [hardly worked at all](../warm-up-of-small-nodes.md), which is mended.
+
 **Still open.** `ColdStartTest` shows it.
