@@ -62,8 +62,7 @@ record JvmProfile(List<String> flags, Map<String, String> environment, long leas
         // plentiful.
         long startMib = Math.min(4 * START_MIB_A_CORE, Math.min(heapBytes / 3, freeBytes / 6) / MIB);
         if (startMib >= START_MIB_A_CORE && userFlags.stream().noneMatch(SIZES_THE_HEAP.asPredicate())) {
-            // A core copies what survives of so much in a short pause.
-            flags.addAll(startingAt(startMib, Math.min(100L * cores, startMib / 4)));
+            flags.addAll(startingAt(startMib, youngMib(startMib, cores)));
         }
         return flags;
     }
@@ -84,6 +83,11 @@ record JvmProfile(List<String> flags, Map<String, String> environment, long leas
             flags.add("-XX:G1HeapRegionSize=8m");
         }
         return flags;
+    }
+
+    /** A core copies what survives of so much in a short pause. */
+    private static long youngMib(long startMib, int cores) {
+        return Math.min(100L * cores, startMib / 4);
     }
 
     private static List<String> startingAt(long heapMib, long youngMib) {
@@ -184,7 +188,7 @@ record JvmProfile(List<String> flags, Map<String, String> environment, long leas
         long startMib = Math.min(heapBytes / MIB, START_MIB_A_CORE * Math.min(Math.max(share, 2), 4));
         List<String> flags = server(sizeOf("(?:-Xmx|-XX:MaxHeapSize=)", userFlags));
         flags.add("-XX:ActiveProcessorCount=" + share);
-        flags.addAll(startingAt(startMib, startMib / 4));
+        flags.addAll(startingAt(startMib, youngMib(startMib, share)));
         flags.add("-Xmx" + heapBytes / MIB + "m");
         String archive = System.getProperty(ARCHIVE_PROPERTY);
         if (archive != null) {

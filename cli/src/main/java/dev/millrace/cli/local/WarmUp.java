@@ -77,8 +77,10 @@ final class WarmUp {
                         NODES,
                         config,
                         loadEndNanos,
-                        sent -> (compiler.isBusy() && !hasOneCore) || sent < LEAST_REQUESTS));
-        while (endNanos - System.nanoTime() > 0 && compiler.isBusy()) {
+                        sent -> (!hasOneCore && compiler.isBusy()) || sent < LEAST_REQUESTS));
+        // Beside the load, one long compilation can outlast a spell, and so look like none.
+        CompilerWatch unhindered = CompilerWatch.ofThisProcess();
+        while (hasOneCore && endNanos - System.nanoTime() > 0 && unhindered.isBusy()) {
             Machine.pause();
         }
         isOver = true;

@@ -27,7 +27,7 @@ class JvmProfileTest {
     void aNodeWithACoreOfItsOwnWarmsUpAndIsOptimisedHoweverManyThereAre() {
         List<String> flags = JvmProfile.onACoreEach(24, 128 * GIB, List.of()).flags();
         assertThat(flags)
-                .contains("-XX:ActiveProcessorCount=1")
+                .contains("-XX:ActiveProcessorCount=1", "-Xmn100m")
                 .noneMatch(flag -> flag.contains(NodeMain.WARM_UP_MS) || flag.contains("TieredStopAtLevel"));
         assertThat(List.of(flags, JvmProfile.alone(1, 2 * GIB, 3 * GIB, List.of())))
                 .allMatch(each -> each.contains("-XX:+UseG1GC"));
