@@ -52,6 +52,16 @@ That was not enough for 24 nodes and 40,000 queries. On a quiet 32-core VM, a sh
 | The engine was not yet optimised | 60% of its time was in the quick compiler's code, and under 2% was interpreted. A full core left the optimising compiler time for 36 methods in 4 s | One or two cores may take 60 s. On one, the throwaway nodes end after 20,000 requests or 39 s, and the drill goes on until the compilers are done |
 | A one-core node had one computing thread and two for its disk | Found by reading: a long statement held up folds and windows until it had compiled, and a sync of the log could wait behind a snapshot | Two, which give way to the loop, and up to eight. Not measured by itself |
 
+| Shuffled, 40,000 queries, 12 nodes | The calm's worst 5 s, ms | The storm's | Marks | Folds and windows in the load's second second, of a core |
+|---|---|---|---|---|
+| 25 s of warm-up, and the copied registration | 1,431 | 1,591 | Most windows | 0.28 |
+| Up to 60 s, and no copy | 413 | 361 | None | 0.14 |
+
+Both had the two computing threads, and a profiler. The other two changes were not measured apart, and main had moved between the runs. Each of these nodes has twice the windows that one of 24 has.
+
+In the second run half of the nodes skipped the drill's last part. Beside the load one compilation can outlast the 2 s over which the compilers are judged, so they had looked idle. That part now judges them afresh.
+Registration's pauses were 85 to 118 ms with 200 MiB young, so pinned nodes now have the 100 MiB of a one-core host.
+
 Building the index on the first rows was no cause here: the first 3 s had much the same profile as the 5th to the 9th.
 
 ## Wrong guesses
