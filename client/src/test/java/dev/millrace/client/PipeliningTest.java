@@ -13,6 +13,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -26,6 +27,7 @@ class PipeliningTest {
     private static final String PIPELINING = "connection: pipelining";
 
     private final ServerSocket node = new ServerSocket(0, 64, InetAddress.getLoopbackAddress());
+    private final List<Socket> connections = new ArrayList<>();
     private final MillraceClient client =
             MillraceClient.connect(List.of(URI.create("http://localhost:" + node.getLocalPort())));
 
@@ -37,6 +39,9 @@ class PipeliningTest {
     void close() throws IOException {
         client.close();
         node.close();
+        for (Socket connection : connections) {
+            connection.close();
+        }
     }
 
     @Test
@@ -111,12 +116,24 @@ class PipeliningTest {
 
     /** The node's end of the next connection. */
     private final class Peer implements AutoCloseable {
-        private final Socket socket = node.accept();
-        private final BufferedReader in =
-                new BufferedReader(new InputStreamReader(socket.getInputStream(), StandardCharsets.US_ASCII));
+        private final Socket socket;
+        private final BufferedReader in;
 
+        /** On a slow machine the client may first probe a node that has left requests unanswered. That connection is passed over. */
         Peer() throws IOException {
-            socket.setSoTimeout(node.getSoTimeout());
+            Socket accepted;
+            BufferedReader reader;
+            do {
+                accepted = node.accept();
+                connections.add(accepted);
+                accepted.setSoTimeout(node.getSoTimeout());
+                reader =
+                        new BufferedReader(new InputStreamReader(accepted.getInputStream(), StandardCharsets.US_ASCII));
+                reader.mark(1024);
+            } while (reader.readLine().startsWith("GET /v1/ready"));
+            reader.reset();
+            socket = accepted;
+            in = reader;
         }
 
         List<String> readHead() {
