@@ -124,6 +124,7 @@ Each file records one design decision: the problem, what was tried and measured,
 - [raft-on-the-loop](raft-on-the-loop.md): MicroRaft on the node's loop
 - [raised-counts](raised-counts.md): Alarms on RAISED
 - [reducers](reducers.md): Reducers
+- [one-route-for-partials](one-route-for-partials.md): One route for partials, and shadows that race the folders
 - [reported-faults](reported-faults.md): Faults seen in other engines
 - [reruns](reruns.md): One way to make a partial again
 - [reserves](reserves.md): Reserves: 1,000 nodes on one box

@@ -1,5 +1,7 @@
 # Reducers
 
+This is the design of releases 0.4.0 and 0.5.0. [One route for partials](one-route-for-partials.md) has replaced its origins, its combining tree and its rule for hands.
+
 ## The problem
 
 The storm's query per meter makes a partial of about 1.2 MB on each busy folder, and all of them went to one thread. Merging costs about 10 ns a byte, so 100 such folders need 1.2 s

@@ -105,10 +105,17 @@ class ReducersTest {
     }
 
     @Test
-    void byDefaultNineNodesWithOneCoreEachShadowEachOther() {
+    void byDefaultNodesWithOneCoreShadowEachOtherOnlyOnceAHostKeepsStalling() {
         scene = new Scene(9, PER_KEY);
         fedAtMs = 910;
         begin();
+        assertThat(plan().hasShadows()).isFalse();
+        for (int stall = 0; stall < 60; stall++) {
+            scene.world.after(80L * stall, () -> scene.machine(6).freeze(50));
+        }
+        for (int second = 0; second < 6; second++) {
+            delayOf(feedASecond());
+        }
         long end = feedASecond();
         scene.world.runFor(end - 1 - scene.world.wallMs());
         strike(Fault.PAUSE, List.of(scene.fleet.hosts().get(8)));

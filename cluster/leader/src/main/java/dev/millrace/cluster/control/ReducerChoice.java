@@ -40,6 +40,15 @@ final class ReducerChoice {
     /** A home takes the storm, and finishes and deals its own partial just when a hand is to be merged. */
     private static final int DUTIES_OF_A_HOME = 2;
 
+    /** One pause adds less than this to a node's delay. */
+    private static final long STALLING_MS = 8;
+
+    /** With these, shadows begin after about 3 s of stalls, and end about 10 s after the last. */
+    private static final double NEWEST_WEIGHT = 0.05;
+
+    private static final double MOSTLY_STALLING = 0.5;
+    private static final double SELDOM_STALLING = 0.1;
+
     private record Told(PartialSizes sizes, long atTime) {}
 
     private final ClusterView view;
@@ -47,6 +56,9 @@ final class ReducerChoice {
     private final HandCounts counts;
     private final Map<String, Told> toldByFolder = new TreeMap<>();
     private long chosenAt;
+
+    /** Of the recent reviews, those that found a node far slower than most. */
+    private double stallingShare;
 
     ReducerChoice(ClusterView view, Reports reports, boolean dealsEverything) {
         this.view = view;
@@ -77,23 +89,34 @@ final class ReducerChoice {
         toldByFolder.values().removeIf(told -> view.time() - told.atTime() > SIZES_LAST_MS);
         List<PartialSizes> sizes =
                 toldByFolder.values().stream().map(Told::sizes).toList();
+        stallingShare += NEWEST_WEIGHT * ((isAnyStalling(heard) ? 1 : 0) - stallingShare);
         HandCounts.Layout layout = counts.review(current, sizes, heard.size(), view.time());
         RoutePlan plan = heard.isEmpty()
                 ? RoutePlan.DIRECT
                 : new RoutePlan(
                         seat(current, layout.seats(), heard),
                         layout.ways(),
-                        layout.hasShadows() && haveWorkersToLend());
+                        layout.hasShadows() && areShadowsWorthTheirCpu(current, heard.size()));
         if (!plan.equals(current)) {
             chosenAt = time;
             make.accept(new Change.RoutesChosen(time, plan));
         }
     }
 
-    /** A shadow needs a worker that its own batches do not. Among enough nodes, even one with a single core keeps a second. */
-    private boolean haveWorkersToLend() {
+    /** A single core is shared with the node's own work, so there they are worth it only while hosts keep stalling. */
+    private boolean areShadowsWorthTheirCpu(RoutePlan current, int nodes) {
         return reports.median(view, NodeReport::cores) > 1
-                || view.topology().active().size() >= RoutePlan.LEAST_FOLDERS_FOR_SHADOWS;
+                || (nodes >= RoutePlan.LEAST_FOLDERS_FOR_SHADOWS
+                        && stallingShare > (current.hasShadows() ? SELDOM_STALLING : MOSTLY_STALLING));
+    }
+
+    private boolean isAnyStalling(List<Member> members) {
+        long[] delaysMs = members.stream()
+                .mapToLong(reports::ownDelayMs)
+                .filter(ms -> ms < Reports.COLD_MS)
+                .sorted()
+                .toArray();
+        return delaysMs.length > 0 && delaysMs[delaysMs.length - 1] > 2 * delaysMs[delaysMs.length / 2] + STALLING_MS;
     }
 
     private List<Integer> seat(RoutePlan current, int hands, List<Member> heard) {
