@@ -38,9 +38,11 @@ Dimensions that are evaluated lazily for each row were considered, and not built
 
 ## Still open
 
-- The mixes `utility` and `services` were written before any tuning to them, and miss their aim of 2M records a second on 3 nodes and 8 cores. In the only run that ended, on a busy machine, `utility` took 110,000 to 157,000.
+- The mixes `utility` and `services` were written before any tuning to them, and miss their aim of 2M records a second on 3 nodes and 8 cores. On a busy machine, `utility` took 110,000 to 157,000 of 2M offered, partway through this work.
+  At the end of it, one run of `services` held 200,000 with a p99 of 126 ms, on 5.1 cores, of which 2.0 folded. None of 329,669 windows was wrong or missing.
+  That run still failed: its first seconds were 3.7 s late, with `gap` and `lost` marks, while the compilers took 2.1 cores.
   With 40,000 queries they fold in 2,670 and 7,090 ns. In batches of 100 rows that is 8,200 and 12,600, and over the first 200,000 rows, 13,000 and 17,000. So small batches and a cold start are next.
 - `HAVING` over shared groups costs 128,000 to 229,000 ns, alarms that share rows 63,000 to 8,000,000, and `INCREASE` with a `WHERE` on a column that is no key 30,000,000.
 - A `FILTER` with a text of the query's own, over shared rows, cost 40,000 to 2,000,000 ns, and has not been timed since.
-- Registering 40,000 `utility` queries took 12.5 s. Compiling one takes 73 to 130 µs, and adding it to a graph 55 to 100. Both profiles are flat.
+- Registering 40,000 queries took 12.5 s for `utility` and 10.0 s for `services`. Compiling one takes 73 to 130 µs, and adding it to a graph 55 to 100. Both profiles are flat.
 - Percentiles and sessions have no compact state. A median for each site costs the shards about 2,000 ns a record, and a session 6,200.
