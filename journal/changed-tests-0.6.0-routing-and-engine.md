@@ -1,0 +1,16 @@
+# Changed tests of 0.6.0: routing and the engine
+
+This is an independent reading by a model, which wrote none of these changes.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `CombiningTreeTest` | Deleted with the tree | Nothing is lost. It tested only the tree's shape, and `RerunsTest` still has many folders' alerts |
+| `CollectingTest` | Hands from different runs are now joined, where they were refused | A new rule, asserted as exactly. It rests on a group's hand following from its key alone, which `DealingTest` and `RandomRun` now check by joining hands of different runs |
+| `DealingTest`, `RandomRun` | They use the product's own dealing, and take one hand from another run | Stricter. The second run has dice of its own, so old seeds keep their course |
+| `ReducersTest` | Reducers turn on by bytes and not by the number of folders. It waits 14 s for them to go, not 13 | As strict. Both sides of the new rule are asserted, and the plan must now be wholly direct. The fault cases and their limits are the same, and five are new |
+| `HandCountsTest` | Rewritten for a way for each shard | The old figures belonged to the old rule, so the two cannot be compared. Not judged |
+| `LostEndTest`, the survivor that was behind | It sends until the survivor is 5 records behind, where it sent 60 | As strict. It sets up what the test assumed, and no assertion changed |
+| `PredicateIndexTest` | Its loop takes two sizes, and a second test uses smaller ones | As strict. The first keeps its sizes and seeds |
+| `ThrowawayClusterTest` | It counts sends where it counted rounds | As strict. The bound is the same number of rounds |
+| `RegularScannerTest` | It goes through the parser's own choice of the scanner | As strict |
+| Two planted bugs, and about ten tests' constructors | Refitted to new signatures | As strict. Each patch plants the same bug |
