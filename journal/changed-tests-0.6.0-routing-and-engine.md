@@ -14,3 +14,14 @@ This is an independent reading by a model, which wrote none of these changes.
 | `ThrowawayClusterTest` | It counts sends where it counted rounds | As strict. The bound is the same number of rounds |
 | `RegularScannerTest` | It goes through the parser's own choice of the scanner | As strict |
 | Two planted bugs, and about ten tests' constructors | Refitted to new signatures | As strict. Each patch plants the same bug |
+
+## Tables, sinks and refusals that changed with them
+
+| Test | Change | Verdict |
+|---|---|---|
+| `FullHeapTest.aTableThatFindsNoMemoryToGrow...` | It leaves 25 MiB free, not 60 | As strict. The load must not fit, and in pages it did. The assertions are the same |
+| `LiftedLimitsTest`, the aggregate over rows | It expects a refusal, where it wanted no change | The marked case is closed by refusing the alarm, and not by answering it rightly. The refusal is asserted, and `MeaningSqlTest` has the two ways round it |
+| `MeaningSqlTest`, `quarter LEFT JOIN hour` | It is told of, and no longer refused | As strict. The join the other way round, which loses rows, is still refused |
+| The client's `WitnessTest` | The first witness is 0, not none | As strict |
+| MQTT's `DeliveryTest` | It checks each burst, on four kinds of broker | Stricter. It also bounds the repeats by what was told |
+| `HeldRaisesTest` | It lost its mark, and has a second case | Stricter |
