@@ -25,3 +25,4 @@ This is an independent reading by a model, which wrote none of these changes.
 | The client's `WitnessTest` | The first witness is 0, not none | As strict |
 | MQTT's `DeliveryTest` | It checks each burst, on four kinds of broker | Stricter. It also bounds the repeats by what was told |
 | `HeldRaisesTest` | It lost its mark, and has a second case | Stricter |
+| `HeldStateTest.norDoesOneStopAnIncrease` | It lost its mark, runs for 40 s and not 10, and counts the rows that were taken | Stricter. A query has longer in which to stop, and refusing the backlog for good would now fail |

@@ -46,3 +46,5 @@ on time. Its name had been dropped and created again. The subscriber was still o
 catching up, but looks only at the window's own query. So the product is right and the check too strict. It was left as it is.
 
 Seeds 1000935 and 1000249 pass at 362e340d, which is 0.5.0. They failed on an earlier build that was not recorded, so they stay untraced.
+
+At d99250be, seed 6700007 fails `Stacked`: a reader stopped, since its subquery had a window of 80 KiB against a limit of 63. The stop says why, and the check allows none of that kind. It was not traced further. The run of 6700001 to 6700016 was ended before it had finished.

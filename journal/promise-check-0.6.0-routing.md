@@ -1,0 +1,60 @@
+# A promise check of 0.6.0: races, one route for partials, and the new engine
+
+A model that wrote none of these changes read each as it landed, and then tried it on real processes. The machine had two to thirty times as much work as cores, so it judged answers and not delays.
+
+## Reaching the new code
+
+Races stop when the cores are full, and most begin at 8 or 12 nodes. On this machine an ordinary build would have run none of them. So most runs used a **forced** build, with only its thresholds changed:
+nodes think that they have CPU to spare nearly always, three nodes count as spacious, the tree's fan-out is 3, every partial goes through reducers, stripes begin at 0.6 MB a second, and two folds are enough for a sweep.
+
+Three first tries reached less than they seemed to:
+
+- The lead never left a robbed host, since the outside check has a stream with a delay of 1 s, which turns that off. With 1.5 s it changed 16 times in 100 s.
+- No batch had a shadow, since each local node thought that it had one core. `status` showed that.
+- The SQL generator's filters never had the shape that subtotals need, so those got a generator of their own.
+
+## The runs
+
+| Check | Commit, and seed | Nodes and faults | Result |
+|---|---|---|---|
+| The outside check | 38f75442, 670101 and 670102 | 3. Kills, old and damaged disks; cut links and stolen time | Kept |
+| The same, forced | 8a2f4bf3, 670105 and 670106. d27bca7b, 670107 | 5. Stolen time beside pauses and kills, and one-way cuts | Kept |
+| The same, forced | 8fad9934, 670108. f7c38316, 670109 | 5. The same, lossy links, overlapping faults, and a lost disk as all restart | Kept |
+| Power cuts, with that load and judge | 38f75442, 670103 | 3, each on an ext4 image that is shut down unflushed. 4 cuts | Nothing lost or changed. **P25 failed once**, see below |
+| The same | d99250be, 670104 | 7 cuts, with the witness that is lengthened in place | Kept |
+| The Java client, forced | d99250be, 8a2f4bf3 and 62eaaaf5 | 3 to 7. Stolen time, pauses, kills, and a roll from 0.5.0 | Each of 10 million rows is in the log once and in its producer's order. Twelve subscriptions had just the windows, `lost` lines, late notices and ends that a single node gave afterwards |
+| A table of 100,000 rows, joined as it changes | f7c38316 | 3. A roll from 0.5.0, one node back and forward, a lost disk, and a kill of all | Every node's rows and 34,570 joins equal the model's |
+| `python3 -m promises roll`, 200,000 records a second | f8e39f86, 619713 | 3 | 1,326,330 windows right. **`no_long_stall` failed**, at 83 s. The driver ran at the idle priority and was itself 83 s behind, so this says nothing of the delay |
+| The same, 20,000 records a second and 1,000 queries | ce1e44bf, 253143 | 3 | All six kept. The worst second's p99 was 663 ms |
+
+In run 670103, `INCREASE` gave a `lost` line for the second that ends just where a hold's watermark stood, and that hold ran to its bound. A step that ends at a window's end is that window's, so the line is right by the manual.
+The judge takes the window to exclude its end. It was left as it is.
+
+## SQL against an earlier build
+
+Random queries came in families that differ only in constants, over rows with NULLs, extreme numbers and text whose case is hard to fold. Each line of `run` was compared with that of 38f75442, byte for byte.
+That build differed from 0.5.0, on three seeds, only in alarms on partial windows, as [B4](bugs/b4-new-alarm-is-blind.md) meant it to.
+
+| Aimed at | Commit | Seeds, and queries | Result |
+|---|---|---|---|
+| The sweep | d27bca7b, also forced | 12, about 19,000 | The same |
+| The filter index | f8e39f86 | 11, about 15,000 | The same |
+| Its regular expressions, searches and functions of numbers, from a grammar | f8e39f86 | 5, 7,004 | The same |
+| Subtotals, in batches of up to 9,000 rows | ce1e44bf | 15, about 4,700 | The same |
+| Counts of faults in `status` | d27bca7b, forced, and f8e39f86 | 2, 881 | The same, for the 59 that had any |
+| A live cluster with faults, while queries come and go | 38f75442, with a roll. Forced: d27bca7b, 8fad9934 and f8e39f86 | 4, 1,056 | 36,344 windows equal `run` over the log |
+| CSV files with odd records | 057c1104 | 20 files | The same rows and the same errors |
+
+A new alarm's unmarked raises in partial windows, over random layers, were compared with the whole windows. Of 846, all held but one alarm's, on `a - b <= 1`. That is the manual's stated assumption that sums grow by one factor.
+
+## Found
+
+| Fault | Fixed |
+|---|---|
+| [A node with a slow sync behind it did not say that it was cut off](bugs/slow-syncs-hide-a-cut-off.md) | Yes |
+| [The Python client dropped a forked child's rows, and repeated a first late notice](bugs/python-client-forks-and-first-notice.md) | Yes |
+
+## Not checked
+
+More than 7 nodes, so a tree of relays, reducers and second feeds ran only forced. Delay. An hour's run, or full windows. Patterns and sinks on the new route. The new warm-up, which was off throughout.
+The simulator got too little CPU for a sweep of new seeds: the one failure that it showed is in [the untraced seeds](bugs/untraced-seeds.md).
