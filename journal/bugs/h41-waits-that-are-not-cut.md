@@ -26,7 +26,7 @@ Likewise, the backlog of a long stall could land faster than the leader could cu
 **A wrong guess.** At first a source was taken to be silent only after 2 s, as in `status`. On real nodes, an alarm at 57% of its limit was then stopped 2.9 s after the last statement. Rows now count from that statement, and are refused from a second after it.
 
 **A hole that a change of timing showed.** The refusals ended with the wait, in the middle of a second. That second's step took the waiting retries before it closed the freed windows, and an alarm that had fitted was stopped.
-They now last to the end of that second.
+They now last through the next second, unless a report shows room before that. To the end of the same second was too short: the refusals began a hold, which ended at a whole second, and the alarm was stopped there.
 
 **Tests.** `HeldStateTest`.
 

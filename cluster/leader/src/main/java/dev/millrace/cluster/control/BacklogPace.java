@@ -92,7 +92,7 @@ final class BacklogPace {
         long secondOffset;
 
         /** The last second in which its watermark stood still. */
-        long stoodStillIn = -1;
+        long stoodStillIn;
 
         /** As of the tick before. */
         long lastOffset;
@@ -127,8 +127,8 @@ final class BacklogPace {
         streams.forEach((streamId, stream) -> {
             long endOfBurst = endOfBurst(streamId, stream);
             stream.stoodStillIn = waits.standsStill(streamId) ? stream.second : stream.stoodStillIn;
-            // The windows that the end of a wait frees close only after that second's rows have been added to them.
-            long before = stream.stoodStillIn == stream.second ? stream.allowedBefore : endOfBurst;
+            // The step that closes the windows which the end of a wait has freed takes its rows first.
+            long before = stream.second - stream.stoodStillIn <= 1 ? stream.allowedBefore : endOfBurst;
             if (before != Long.MAX_VALUE) {
                 decide.accept(new Decision.RowsAllowed(streamId, before));
             }
