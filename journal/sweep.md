@@ -58,4 +58,7 @@ and two thirds of its closing is rankings over many groups, which rings of a few
 | Rings for folds without keys | Not built. Those folds were 0.6 of the 2.2 cores of windows |
 | Sliding only the state that is ranked by, and the others for the winners alone | Not built. It could save a third of a close, but an overflow in a loser's sum would no longer be counted |
 
+A run with no profiler, at seed 7 and 600,000 a second, also failed on that busy machine. It took 323,000 to 439,000 a second, with a worst 5 s of 11,135 ms, on 1.9 cores of folding, 1.4 of windows,
+0.9 of compilers and 0.75 of the collector. Of its 1,052,812 windows, none was wrong or missing. No quiet machine was tried.
+
 A run of 10,000 queries at seed 211, with a node killed and restarted, had 260,050 windows checked, and none wrong or missing. Its machine was starved, so its delays mean nothing.
