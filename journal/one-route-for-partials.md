@@ -55,13 +55,14 @@ These are single runs of 12 one-core nodes on a busy machine, with 20,000 querie
 
 | | Whole seconds: slowest shard | Middle shard | Panes of 200 ms | The storm's worst 5 s | The calm's | Cores, without the compilers |
 |---|---|---|---|---|---|---|
-| `stolen-time`, 2.5M/s, before | 62; 172; 259 | 59; 170; 258 | 9; 31; 187 | 423 | 307 | |
+| `stolen-time`, 2.5M/s, before | 62; 172; 259 | 59; 170; 258 | 9; 31; 187 | 423 | 307 | 4.7 |
 | After | 55; 117; 133 | 22; 41; 132 | 7; 14; 180 | 224, with marks | 305 | 5.0 |
 | Plain, 5M/s, before | 41; 83; 84 | 40; 72; 84 | 9; 24; 116 | 265 | 275 | 4.4 |
 | After | 89; 117; 180 | 24; 55; 150 | 8; 15; 80 | 289 | 435 | 5.6 |
 
 So on one core and quiet hosts, shadows lose. Folding took 1.6 cores for 1.0, and a second index was built in the load's first seconds. I had expected the limit of 60% of the cores to keep them off, but the nodes were under it.
-Nodes with one core therefore have shadows only while some host keeps stalling.
+Nodes with one core therefore have shadows only while some host keeps stalling. With that rule, and a later build in other ways too, the plain run passed: 173 ms in the storm and 189 in the calm, on 4.2 cores.
+Its slowest shard had 45; 73; 82, and its middle one 13; 30; 40. `stolen-time` has not been run to its end with the rule.
 
 ## Lateness adds no work
 
