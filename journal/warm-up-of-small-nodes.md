@@ -61,6 +61,8 @@ Both had the two computing threads, and a profiler. The other two changes were n
 
 In the second run half of the nodes skipped the drill's last part. Beside the load one compilation can outlast the 2 s over which the compilers are judged, so they had looked idle. That part now judges them afresh.
 Registration's pauses were 85 to 118 ms with 200 MiB young, so pinned nodes now have the 100 MiB of a one-core host.
+With both changes all nodes were ready after 54 to 58 s, and the longest young pause was 79 ms, for 0.19 cores of collecting against 0.11. **The delays did not gain**: 455 ms in the calm and 333 in the storm, with no marks.
+What is left is the first three seconds, whose last folds end at 150 to 200 ms. One node's loop also stood still for 159 ms at the start, which no collection explains. Next we would profile that loop while the subscriptions begin.
 
 Building the index on the first rows was no cause here: the first 3 s had much the same profile as the 5th to the 9th.
 
