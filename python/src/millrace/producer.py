@@ -5,6 +5,7 @@ import datetime
 import itertools
 import json
 import logging
+import math
 import os
 import threading
 import time
@@ -55,8 +56,9 @@ class Producer:
         self._timeout = timeout
         self._id = f"python-{uuid.uuid4()}"
         self._numbers = itertools.count()
-        self._witness: int | None = None
-        self._acknowledged_at = 0.0
+        self._witness = 0
+        self._cluster_id: str | None = None
+        self._acknowledged_at = -math.inf
         self._lock = threading.Lock()
         self._changed = threading.Condition(self._lock)
         self._batches: deque[_Batch] = deque()
@@ -190,6 +192,7 @@ class Producer:
             self.late += reply.fields.get("late", 0)
             self._witness = reply.fields["accepted_at"]
             self._acknowledged_at = time.monotonic()
+            self._cluster_id = reply.headers.get("Cluster-Id", self._cluster_id)
         if lost_since := reply.headers.get("Lost-Since"):
             log.error("The cluster's disks were rolled back, and rows that it accepted after %s are gone", lost_since)
 
@@ -202,8 +205,10 @@ class Producer:
             headers["Sent-Through"] = batch.sent_through
         if now - batch.opened_at >= BACKLOG_SECONDS:
             headers["Request-Age"] = str(round(1000 * (now - batch.opened_at)))
-        if self._witness is not None and now - self._acknowledged_at >= WITNESS_AFTER_SECONDS:
+        if now - self._acknowledged_at >= WITNESS_AFTER_SECONDS:
             headers["Witness"] = str(self._witness)
+            if self._cluster_id:
+                headers["Cluster-Id"] = self._cluster_id
         return headers
 
 
