@@ -1,0 +1,11 @@
+# A wait's refusals ended before its windows had closed
+
+**How it showed.** From fd95b93d4, which gave the logs threads of their own, `HeldStateTest.norOneThatHasRoomForLessThanTwoMoreSeconds` had its alarm stopped. It passes at the commit before. The fault was in the pacing of [H41](h41-waits-that-are-not-cut.md), and the new timing showed it.
+
+**Cause.** This was traced after the first fix, 0a3f28ca0. The silent source was given up at 28.4 s, and a hold followed, which ended at 34.0 s. The refusals ended with it, and 21,000 rows of retries landed in the next 200 ms.
+That second's step took them before it closed the freed windows. The alarm held 2.27 MB, and needed 2.60.
+
+**Fix.** From 2fca98230 the refusals last through the next second.
+
+**Still open.** The same trace had no bound on rows at all for 400 ms of the hold. The cut had closed windows, so the fold was back at exactly its first size, 21,000 rows later, and `BacklogPace.bytesPerRow` measured 0.
+Only 14,000 rows were waiting, and they fitted. A larger backlog might not, which was not tried. The measurement should begin again whenever a fold shrinks, and not only when it falls below its first size.
