@@ -31,6 +31,16 @@ Three first tries reached less than they seemed to:
 In run 670110, requests that the checker timed at 1 to 3.4 s had windows with no mark, on both clocks, and `progress` came in bunches. The checker ran at the idle priority, on four cores that two clusters shared, and it times a request from
 before it connects. Gaps of 0 ms between progress lines show that it stood still itself, so the delay may have been its own. That is not proven, and the seed stays open.
 
+The same seed was then run on ordinary builds, with no other cluster of the check's own. It failed on both.
+
+| Commit | Failed |
+|---|---|
+| ce1e44bf | `slow_requests_mark_their_windows`, for a request of just over 1 s. `only_gaps_mark_windows`, `losses_have_a_cause` and `other_notices_have_a_cause`, after a `delayed` notice of over 20 s |
+| 38f75442, before the new routing | `only_gaps_mark_windows` and `losses_have_a_cause` |
+
+`promises/checks/timing.py` has not changed since 0.5.0. It wants a mark for a slow request at any node, where 0.6.0 owes one only at a node that serves the stream. That may explain the missing marks, and 0.6.0's marks for
+backlogs may explain the needless ones. Neither was traced, and the missing marks showed only on the new routing. No run had a lost record or a wrong value.
+
 In run 670103, `INCREASE` gave a `lost` line for the second that ends just where a hold's watermark stood, and that hold ran to its bound. A step that ends at a window's end is that window's, so the line is right by the manual.
 The judge takes the window to exclude its end. It was left as it is.
 
