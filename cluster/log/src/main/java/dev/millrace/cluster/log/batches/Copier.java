@@ -176,7 +176,11 @@ public final class Copier {
 
         void onVerdict(String from, Copy.Verdict verdict) {
             lastHeard = from;
-            inquired.remove(from);
+            boolean wasOverdue = inquired.remove(from);
+            if (!wasOverdue && verdict == Copy.Verdict.SYNCED && !from.equals(self.address())) {
+                // It was sent the batch after these were overdue, so the next batch need not wait for them again.
+                inquired.forEach(messenger.health()::suspect);
+            }
             for (Member holder : List.copyOf(tried)) {
                 if (holder.address().equals(from) && holder.isActive() && !synced.contains(holder)) {
                     if (verdict == Copy.Verdict.SYNCED) {
