@@ -25,6 +25,9 @@ import java.util.stream.IntStream;
 final class NodeHealth {
     private static final long SLOWER_BY_MS = 20;
 
+    /** A sound node may take this many times as long as most do. */
+    private static final int TIMES_USUAL = 3;
+
     /** Healthy replicas do not all close a window at once, and so may be almost this far apart. */
     private static final long TRAILING_BY_MS = 400;
 
@@ -120,7 +123,8 @@ final class NodeHealth {
         List<Member> active = view.topology().active();
         Map<Integer, Long> excessMs = excessOverMostMs();
         Set<Integer> plainlySlow = slowerBy(PeerHealth.STUCK_MS, excessMs);
-        ShardId.ORDINARY.forEach(shard -> addTrailingReplicas(shard, plainlySlow));
+        long scatterMs = TIMES_USUAL * reports.median(view, NodeHealth::slownessMs);
+        ShardId.ORDINARY.forEach(shard -> addTrailingReplicas(shard, scatterMs, plainlySlow));
         Set<Integer> slow = slowerBy(SLOWER_BY_MS, excessMs);
         slow.addAll(plainlySlow);
         long room = active.size() / NODES_PER_SLOW_ONE
@@ -211,28 +215,35 @@ final class NodeHealth {
         return slow;
     }
 
+    private static long slownessMs(NodeReport report) {
+        return report.health().slownessMs();
+    }
+
     /** In a large cluster most nodes are idle, so one that has shards must also be slower than most that have them. */
     private Map<Integer, Long> excessOverMostMs() {
-        ToLongFunction<NodeReport> slownessMs = report -> report.health().slownessMs();
         Topology topology = view.topology();
-        long usualMs = reports.median(view, slownessMs);
+        long usualMs = reports.median(view, NodeHealth::slownessMs);
         long usualForOwnersMs = Math.max(
                 usualMs,
                 reports.median(
-                        topology.active().stream().filter(topology::isOwner).toList(), slownessMs));
+                        topology.active().stream().filter(topology::isOwner).toList(), NodeHealth::slownessMs));
         Map<Integer, Long> excessMs = new HashMap<>();
         for (Member member : topology.active()) {
-            long limitMs = 3 * (topology.isOwner(member) ? usualForOwnersMs : usualMs);
+            long limitMs = TIMES_USUAL * (topology.isOwner(member) ? usualForOwnersMs : usualMs);
             NodeReport report = reports.of(member);
             if (member.up() && report != null) {
-                excessMs.put(member.id(), slownessMs.applyAsLong(report) - limitMs);
+                excessMs.put(member.id(), slownessMs(report) - limitMs);
             }
         }
         return excessMs;
     }
 
-    /** Replicas of a shard do the same work, so one that trails the best is short of CPU, whatever the load is. */
-    private void addTrailingReplicas(ShardId shard, Set<Integer> slow) {
+    /**
+     * Replicas of a shard do the same work, so one that trails the best is short of CPU, whatever the load is.
+     *
+     * @param scatterMs how far apart their input may reach sound nodes, which is far where all links have queues
+     */
+    private void addTrailingReplicas(ShardId shard, long scatterMs, Set<Integer> slow) {
         // One that is being added, and so is last, or is still starting, is behind through no fault of its own.
         List<Member> replicas = view.replicaMembers(shard.partition()).stream()
                 .limit(ClusterView.COPIES)
@@ -246,7 +257,7 @@ final class NodeHealth {
                         - shard.lane().epochEnd(0));
         long bestMs = replicas.stream().mapToLong(overdueMs).min().orElse(0);
         replicas.stream()
-                .filter(member -> overdueMs.applyAsLong(member) > 2 * bestMs + TRAILING_BY_MS)
+                .filter(member -> overdueMs.applyAsLong(member) > 2 * bestMs + TRAILING_BY_MS + scatterMs)
                 .forEach(member -> slow.add(member.id()));
     }
 }
