@@ -601,10 +601,16 @@ final class BacklogsTest {
         desk.world.runFor(40_000);
 
         List<ResultLine.Window> windows = Desk.only(ResultLine.Window.class, desk.follow(new Cursor("arrived", 0L)));
-        assertThat(windows)
-                .filteredOn(window -> Desk.valuesOf(window).get(0) > 10)
-                .hasSizeGreaterThan(3)
-                .allMatch(ResultLine.Window::gap);
+        long usualRows = 2 * 2_000 / PERIOD_MS;
+        List<ResultLine.Window> swollen = windows.stream()
+                .filter(window -> Desk.valuesOf(window).get(0) > usualRows)
+                .toList();
+        assertThat(swollen).allMatch(ResultLine.Window::gap);
+        assertThat(swollen.stream()
+                        .mapToLong(window -> Desk.valuesOf(window).get(0) - usualRows)
+                        .sum())
+                .as("the rows that landed late, of the 60 that were held up")
+                .isGreaterThanOrEqualTo(60 - usualRows);
         assertThat(windows).last().matches(window -> !window.gap());
     }
 
