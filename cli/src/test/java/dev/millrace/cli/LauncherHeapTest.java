@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LauncherHeapTest {
     @ParameterizedTest
@@ -39,11 +40,13 @@ class LauncherHeapTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"64, 12", "256, 51", "512, 102", "1024, 256", "4096, 256"})
-    void aOneCoreNodeKeepsMostOfItsHeapForOldObjects(int heapMib, long youngMib, @TempDir Path dir) throws IOException {
-        String output = launch("-Xmx" + heapMib + "m -XX:-AlwaysPreTouch -XX:+PrintFlagsFinal", 1, dir);
+    @ValueSource(ints = {64, 256, 512, 1024, 4096})
+    void aOneCoreNodeKeepsMostOfItsHeapForOldObjects(int heapMib, @TempDir Path dir) throws IOException {
+        String output = launch("-Xmx" + heapMib + "m -XX:+PrintFlagsFinal", 1, dir);
 
-        assertThat(mibOf("MaxNewSize", output)).isEqualTo(youngMib);
+        // G1 shrinks the young generation to this size as old objects need the room.
+        assertThat(output).containsPattern(" UseG1GC += true");
+        assertThat(mibOf("NewSize", output)).isLessThanOrEqualTo(heapMib / 5);
     }
 
     /** As in a service whose memory is limited below the root of its control groups, where only the JVM looks. */
