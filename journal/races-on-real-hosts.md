@@ -27,3 +27,8 @@ The hosts were far noisier than those that gave 739 ms, so the two cannot be com
 - **The way in is still two thirds of the delay.** The slowest batch of a bad second typically waited 100 to 180 ms for its copies.
 - **All 48 nodes folded,** though the load fits on 24. So each second met every robbed host.
 - One shard was the slowest in six of the first storm's seven worst seconds, with its last partial at 120 to 210 ms. That was probably the shard of the storm's query by meter, which goes through reducers.
+
+## At full size
+
+Since those runs, the warm-up of two-core nodes lasts longer, light loads are no longer kept in line, and requests that are passed on are raced too. Routing has changed at every hop, so [the table of where the time goes](where-the-time-goes.md) is out of date, and the next work is to be chosen from it.
+What do the brief's 300 machines wait for now? With 48, nearly every node has a duty, so there is no idle one to go to.
