@@ -20,6 +20,7 @@ Each file records one design decision: the problem, what was tried and measured,
 - [benchmark-readings-0.6.0](benchmark-readings-0.6.0.md): An independent reading of `stolen-time` and the new mixes
 - [changed-tests-0.5.0](changed-tests-0.5.0.md): An independent verdict on each test that 0.5.0 changed
 - [changed-tests-0.6.0-alarms-and-sql](changed-tests-0.6.0-alarms-and-sql.md): The same for the tests of alarms and SQL in 0.6.0, and what a tester tried
+- [changed-tests-0.6.0-connectors-and-sinks](changed-tests-0.6.0-connectors-and-sinks.md): The same for the tests of connectors and sinks
 - [changed-tests-0.6.0-results-and-state](changed-tests-0.6.0-results-and-state.md): The same for 0.6.0's fixes of results and state, and what was tried on them
 - [changed-tests-0.6.0-time-and-ingest](changed-tests-0.6.0-time-and-ingest.md): The same for 0.6.0, on holds, marks and ingest
 - [changed-tests-0.6.0-routing-and-engine](changed-tests-0.6.0-routing-and-engine.md): The same for the new routing, the sweep and the filter index

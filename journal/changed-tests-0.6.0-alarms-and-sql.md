@@ -13,7 +13,7 @@ This is an independent reading by a model that wrote none of these changes.
 | `MeasuredSubscriptionTest`, the partial window | It expects the raise one window sooner | As strict. That window has two rows, so `COUNT(*) > 1` is sure, and the list is still exact |
 | `LostEndTest`, a query that begins in a hold | An alarm over a new query gives one window, not none | A little stricter. The count is exact, and that window's end is one more cursor to resume from |
 | `promises/layers.py` | The serial alarm no longer skips its input's partial window | As strict. `kw > 2` on a sum is sure there, every change is compared, and no `lost` line is newly allowed |
-| `promises/outside/judge.py` | It allows a `lost` line for a partial window in which a remainder meets the condition | It allowed the line and did not demand it, so the old silence would have passed. It now demands it, and a plant shows that. The demand is the reader's own, and nobody else has read it |
+| `promises/outside/judge.py` | It allows a `lost` line for a partial window in which a remainder meets the condition | It allowed the line and did not demand it, so the old silence would have passed. It now demands it, and a plant shows that. The demand is the reader's own, and has had [a second reading](changed-tests-0.6.0-routing-and-engine.md#a-second-reading) |
 | `Stacked` | It allows any `lost` line of an alarm that ends among its partial windows | **Looser**: a needless line there would pass, and so would a missing one. Its reference has no values for those windows, so it cannot do better. `NewAlarmsTest` asserts both ways |
 | `SerialCounter`, `promises/counters.py` | They follow the new rule for resets | As strict. See below |
 | `LayersSqlTest` | Three cases join equal slides, and one more asserts the refusal | As strict |

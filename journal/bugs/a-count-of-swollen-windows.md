@@ -15,4 +15,4 @@ The commit merges waiting partials in one task, which moves the course of the se
 
 **A wrong guess.** We suspected the earlier rounds of f1eb775a2. Every acknowledgment that was traced came at the same time before and after it.
 
-**A check that does not depend on the boundary** demands a mark on every window of over 8 rows, and that these hold at least 52 rows more than usual. Both tests that share the assertion pass it.
+**A check that does not depend on the boundary** demands a mark on every window of over 8 rows, and that these hold at least 52 rows more than usual. Seven tests share the assertion, and at least two of them were seen to pass it.
