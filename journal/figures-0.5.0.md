@@ -8,7 +8,7 @@ The first pair failed on both sides, and by more on 0.5.0. Neither difference ha
 With the leader of five nodes killed, 0.4.0's worst seconds were 651, 199 and 313 ms, and 399, 140 and 181 ms on its return. [Those of 0.5.0](../docs/failures.md#one-node-of-five) were no worse.
 Pauses and large fleets, which [W63's fix](bugs/w63-idle-nodes-stall-marked-late.md) slows, were not measured.
 
-The storm was run again in the same way for 5ff8f62c, and [the manual](../docs/performance.md#beside-040) has each run. It was about 10 ms slower and took 7% more CPU. Two of its three calms missed 300 ms, and none of 0.4.0's. That has not been traced.
+The storm was run again in the same way for 5ff8f62c, and the manual of 0.5.0 has each run. It was about 10 ms slower and took 7% more CPU. Two of its three calms missed 300 ms, and none of 0.4.0's. That has not been traced.
 
 To trace it, 6bc219cd, which has the same code, ran five more times beside 0.4.0, with the same calm and a storm of 5 s. All ten runs passed. The calm's worst 5 s were 171, 155, 204, 187 and 199 ms, against 180, 206, 171, 162 and 195 on 0.4.0. No stage of the delay stood out, and the nodes used as much CPU in the calm. So the misses did not repeat, and their cause is still unknown.
 

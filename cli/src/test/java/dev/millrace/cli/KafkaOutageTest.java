@@ -138,7 +138,9 @@ class KafkaOutageTest {
                 kill(second);
                 awaitOneBroker(admin);
                 KafkaBroker.setPolicy(admin, "t", "delete");
-                send(producer, 0, 1).get();
+                // The controller answers before the broker has the new policy, and the old one needs a key.
+                producer.send(new ProducerRecord<>("t", 0, "key", "{\"ts\": " + (YEAR_2020 + 1000) + "}"))
+                        .get();
                 awaitRows(2, in);
                 assertThat(in.output()).doesNotContain("listOffsets");
 
