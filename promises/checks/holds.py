@@ -74,9 +74,13 @@ class Holds:
         """A stall's marks go on for as long again as clients were kept waiting or refused, if a hold shows that it was one."""
         return any(last < end and start < landed + RETRIES_MS for last, landed in self._backlogs)
 
-    def may_have_begun_to_stall(self, end):
-        """A hold is listed only once a stall is known, and marks reach back to its start. A client must have met it by then."""
-        held = any(0 <= begin - end < _DOUBT_MS for begin, _ in self.spans)
+    def may_have_begun_to_stall(self, end, elections=()):
+        """A hold is listed only once a stall is known, and marks reach back to its start. A client must have met it by then.
+
+        A new leader counts a silence from its own first tick, so the doubt of a time in an election runs from that one's end.
+        """
+        led_from = next((until for start, until in elections if start <= end < until), end)
+        held = any(end <= begin < led_from + _DOUBT_MS for begin, _ in self.spans)
         return held and any(sent < end + _PULSE_GAP_MS and end <= got for sent, got in self._silences)
 
     def may_not_have_waited(self, start, end):

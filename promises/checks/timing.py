@@ -219,7 +219,8 @@ def only_gaps_mark_windows(evidence):
             elif _has_timers(evidence, line):
                 end = line["window_end"]
                 kept = evidence.holds.covers(end - 1) or evidence.holds.may_not_have_waited(end, end)
-                kept = kept or evidence.holds.may_have_begun_to_stall(end) or _may_have_missed(evidence, line, end)
+                kept = kept or evidence.holds.may_have_begun_to_stall(end, evidence.ticks.elections)
+                kept = kept or _may_have_missed(evidence, line, end)
             yield unless(kept, lambda: f"{line['query']} at {line['window_end']} is marked, with no gap in it")
 
 
