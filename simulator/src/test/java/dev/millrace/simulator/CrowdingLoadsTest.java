@@ -40,7 +40,6 @@ class CrowdingLoadsTest {
 
         assertThat(scene.await(scene.node(0).status()).stoppedQueries()).isEmpty();
         assertThatThrownBy(() -> scene.await(load(scene, entry, taken)))
-                .hasMessageContaining("would stop a query")
                 .satisfies(error -> assertThat(error instanceof MillraceException ? error : error.getCause())
                         .hasFieldOrPropertyWithValue("code", ErrorCode.LIMIT_EXCEEDED));
         assertThat(scene.await(load(scene, entry, taken - 1)).duplicate()).isTrue();
@@ -115,6 +114,10 @@ class CrowdingLoadsTest {
             scene.world.runFor(500);
             assertThat(reply).isDone();
             if (reply.isCompletedExceptionally()) {
+                assertThatThrownBy(reply::join)
+                        .cause()
+                        .hasMessageContaining("would stop a query")
+                        .hasFieldOrPropertyWithValue("code", ErrorCode.LIMIT_EXCEEDED);
                 return piece;
             }
         }
