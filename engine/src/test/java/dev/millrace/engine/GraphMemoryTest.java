@@ -116,6 +116,23 @@ final class GraphMemoryTest {
     }
 
     @Test
+    void twentyFunctionsOfManyTextsAreAllRemembered() {
+        graph.limitTo(new FoldLimits(32 * MB, false, 0, FoldLimits.UNTIMED, () -> false));
+        TestStream stream = TestStream.of(0, "meter VARCHAR");
+        List<RegisteredQuery> alerts = LongStream.range(0, 200)
+                .mapToObj(id -> add(stream, "SELECT meter FROM s WHERE LENGTH(meter || '" + id % 20 + "') = " + (50 + id)))
+                .toList();
+        long work = 0;
+        for (int round = 0; round < 6; round++) {
+            work = -graph.work();
+            fold(stream, alerts.get(0), START, 50_000, row -> new Object[] {"meter-" + row});
+            work += graph.work();
+        }
+
+        assertThat(work / 50_000).isLessThan(100);
+    }
+
+    @Test
     void noStreamKeepsTheJoinedColumnsThatItBorrowed() {
         for (int id = 0; id < 40; id++) {
             TestStream stream = TestStream.of(id, "kw BIGINT, own" + id + " BIGINT");

@@ -1,5 +1,6 @@
 package dev.millrace.engine.expression;
 
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import dev.millrace.records.ColumnVector;
 import dev.millrace.records.Limits;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -28,6 +29,8 @@ final class Arguments {
     private int row;
     private long steps;
     private int[] scratch = IntArrays.EMPTY_ARRAY;
+
+    private long[] trail = LongArrays.EMPTY_ARRAY;
 
     Arguments(ColumnVector[] values) {
         this.values = values;
@@ -67,6 +70,14 @@ final class Arguments {
     int[] scratch(int length) {
         scratch = IntArrays.grow(scratch, length, 0);
         return scratch;
+    }
+
+    /** At least so many words, which keep their values while no more are asked for. */
+    long[] trail(int length) {
+        if (trail.length < length) {
+            trail = new long[2 * length];
+        }
+        return trail;
     }
 
     /** What is made of a text argument. That is seldom another than in the row before, so the last is kept. */

@@ -29,6 +29,7 @@ public final class Evaluator {
     private final Faults faults = new Faults();
     private final Arithmetic arithmetic = new Arithmetic(faults);
     private final Casts casts = new Casts(faults);
+    private final Patterns patterns = new Patterns();
     private final Effort effort;
     private final Texts texts;
     private final ScalarCalls scalars;
@@ -216,7 +217,7 @@ public final class Evaluator {
         knownCount = Vectors.selectKnown(right, known, knownCount, passed, unknown);
         effort.compare(right, passed, knownCount);
         return call.operator() == Operator.LIKE
-                ? Patterns.select(call, left, right, passed, knownCount, effort)
+                ? patterns.select(call, left, right, passed, knownCount, effort)
                 : Predicates.compare(call.operator(), left, right, passed, knownCount);
     }
 

@@ -73,6 +73,17 @@ final class RegexPlaces {
         return spareEdges < 0;
     }
 
+    /** For each ASCII character, a bit for each place that takes it. They must fit in a word. */
+    long[] takersByCharacter() {
+        long[] takers = new long[RegexOutline.ASCII];
+        for (int word = 2; word < taken.size(); word++) {
+            for (long left = taken.getLong(word); left != 0; left &= left - 1) {
+                takers[word % 2 * Long.SIZE + Long.numberOfTrailingZeros(left)] |= 1L << (word / 2);
+            }
+        }
+        return takers;
+    }
+
     /** For each place: where its edges begin in the array, above the settings in which a match may end there. The edges follow. */
     int[] packEdges() {
         IntArrayList packed = new IntArrayList(new int[next.size() + 1]);

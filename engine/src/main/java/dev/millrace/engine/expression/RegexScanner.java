@@ -1,5 +1,6 @@
 package dev.millrace.engine.expression;
 
+import org.jspecify.annotations.Nullable;
 import static dev.millrace.engine.expression.RegexPlaces.ANY_SETTING;
 import static dev.millrace.engine.expression.RegexPlaces.SETTINGS;
 
@@ -45,6 +46,12 @@ final class RegexScanner {
     /** RE2/J might spend too many steps on a longer text, which is a fault. */
     private final int longestText;
 
+    /** Null if the pattern is too long for one. */
+    private final @Nullable ShortRegex quick;
+
+    /** For each group, a bit for each of the short pattern's places that is in it. */
+    private final long[] placesOfGroups;
+
     RegexScanner(RegexOutline outline) {
         RegexPlaces places = new RegexPlaces(outline);
         taken = places.taken.toLongArray();
@@ -58,6 +65,15 @@ final class RegexScanner {
         hasWordEdges = places.hasWordEdges;
         hasEnd = places.hasEnd;
         longestText = places.hasGivenUp() ? -1 : (int) (2 * Arguments.MOST_STEPS / outline.mostSteps(0, 2)) - 2;
+        quick = places.hasGivenUp() || placeCount > ShortRegex.MOST_PLACES
+                ? null
+                : new ShortRegex(places, edges, ignoresCase);
+        placesOfGroups = new long[quick == null ? 0 : groupCount + 1];
+        for (int group = 1; group < placesOfGroups.length; group++) {
+            for (int place = 1; place < placeCount; place++) {
+                placesOfGroups[group] |= (groups[place] >>> group & 1) << place;
+            }
+        }
     }
 
     static int startOf(long span) {
@@ -70,26 +86,41 @@ final class RegexScanner {
 
     /** In hundreds of bytes. */
     int weight() {
-        return 3 + (Long.BYTES * (taken.length + groups.length) + Integer.BYTES * edges.length) / 100;
+        return 3 + (Long.BYTES * (taken.length + groups.length) + Integer.BYTES * edges.length + (quick == null ? 0 : quick.retainedBytes())) / 100;
     }
 
     /** Gives 0 if there is any match. */
     long find(String text, Arguments payer) {
-        return scan(text, ANY_MATCH, payer);
+        if (!canRead(text)) {
+            return UNSURE;
+        }
+        return quick == null ? scan(text, ANY_MATCH, payer) : quick.find(text, payer);
     }
 
     /** Gives the span of a group in the first match, or with 0 that of the match. */
     long locate(String text, long group, Arguments payer) {
-        if (isLazy || group > groupCount || (group > 0 && (hasWordEdges || (repeatedGroups >>> group & 1) != 0))) {
+        if (!canRead(text) || isLazy || group > groupCount || (group > 0 && (hasWordEdges || (repeatedGroups >>> group & 1) != 0))) {
             return UNSURE;
         }
-        return scan(text, (int) group, payer);
+        long match = quick == null ? UNSURE : quick.locate(text, payer);
+        if (quick == null || match == UNSURE) {
+            return scan(text, (int) group, payer);
+        } else if (match == NOT_FOUND || group == 0) {
+            return match;
+        }
+        return isCutShort(text, endOf(match)) ? UNSURE : quick.partIn(placesOfGroups[(int) group], match, text, payer);
+    }
+
+    private boolean canRead(String text) {
+        return text.length() <= longestText && Texts.isAscii(text);
+    }
+
+    /** RE2/J finds groups in a second search, of a text that it has cut short. */
+    private boolean isCutShort(String text, int matchEnd) {
+        return hasEnd && matchEnd < text.length();
     }
 
     private long scan(String text, int group, Arguments payer) {
-        if (text.length() > longestText || !Texts.isAscii(text)) {
-            return UNSURE;
-        }
         // For each place: where in the text it was last reached, and by which thread. Then two lists of threads, in
         // order of their starts.
         int[] lists = payer.scratch((2 + 2 * THREAD) * placeCount);
@@ -106,7 +137,7 @@ final class RegexScanner {
                 at = end == now && at > 0 && (edges[0] & ANY_SETTING) == 0 ? nextBeginning(text, at) : at;
                 end = put(lists, end, 0, at, UNSET, UNSET);
             }
-            int setting = 1 << settingAt(text, at);
+            int setting = 1 << settingAt(text, at, hasWordEdges);
             int next = at < text.length() ? letterAt(text, at) : 0;
             int thenEnd = then;
             for (int thread = now; thread < end && lists[thread + 1] <= start; thread += THREAD) {
@@ -136,8 +167,7 @@ final class RegexScanner {
             then = swapped;
         }
         payer.count(steps);
-        // RE2/J finds groups in a second search, of a text that it has cut short.
-        return group > 0 && hasEnd && matchEnd != UNSET && matchEnd < text.length() ? UNSURE : span;
+        return group > 0 && matchEnd != UNSET && isCutShort(text, matchEnd) ? UNSURE : span;
     }
 
     /** Takes a thread to a place by the character at a position. Returns where the list of such threads ends then. */
@@ -165,7 +195,7 @@ final class RegexScanner {
         return at + THREAD;
     }
 
-    private static long spanOf(int start, int end) {
+    static long spanOf(int start, int end) {
         return (long) start << Integer.SIZE | Integer.toUnsignedLong(end);
     }
 
@@ -182,7 +212,7 @@ final class RegexScanner {
         return ignoresCase && next >= 'A' && next <= 'Z' ? next - 'A' + 'a' : next;
     }
 
-    private int settingAt(String text, int at) {
+    static int settingAt(String text, int at, boolean hasWordEdges) {
         return (at == 0 ? RegexPlaces.AT_START : 0)
                 | (at == text.length() ? RegexPlaces.AT_END : 0)
                 | (hasWordEdges && isInWord(text, at - 1) != isInWord(text, at) ? RegexPlaces.AT_WORD_EDGE : 0);

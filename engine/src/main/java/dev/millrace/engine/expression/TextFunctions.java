@@ -129,21 +129,24 @@ final class TextFunctions {
     /** A negative number counts from the end. */
     private static String part(String text, String delimiter, long number) {
         Arguments.require(number != 0);
-        int delimiters = occurrences(text, delimiter);
-        long skipped = number > 0 ? number - 1 : delimiters + 1 + number;
-        if (skipped < 0 || skipped > delimiters) {
-            return "";
-        }
+        long skipped = number > 0 ? number - 1 : occurrences(text, delimiter) + 1 + number;
         int start = 0;
-        for (long passed = 0; passed < skipped; passed++) {
-            start = text.indexOf(delimiter, start) + delimiter.length();
+        int end = indexOf(text, delimiter, 0);
+        for (; skipped > 0 && end >= 0; skipped--) {
+            start = end + delimiter.length();
+            end = indexOf(text, delimiter, start);
         }
-        return text.substring(start, skipped == delimiters ? text.length() : text.indexOf(delimiter, start));
+        return skipped != 0 ? "" : text.substring(start, end < 0 ? text.length() : end);
+    }
+
+    /** An empty part is nowhere. */
+    private static int indexOf(String text, String part, int from) {
+        return part.length() == 1 ? text.indexOf(part.charAt(0), from) : part.isEmpty() ? -1 : text.indexOf(part, from);
     }
 
     private static int occurrences(String text, String part) {
         int count = 0;
-        for (int at = text.indexOf(part); at >= 0 && !part.isEmpty(); at = text.indexOf(part, at + part.length())) {
+        for (int at = indexOf(text, part, 0); at >= 0; at = indexOf(text, part, at + part.length())) {
             count++;
         }
         return count;

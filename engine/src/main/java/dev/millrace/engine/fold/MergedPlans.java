@@ -157,6 +157,7 @@ public final class MergedPlans implements MegaGraph {
     public void limitTo(FoldLimits limits) {
         work.limits = limits;
         blocks.limitTo(limits.bytes());
+        work.evaluator.memos.limitTo(limits.bytes());
     }
 
     @Override

@@ -189,7 +189,24 @@ public final class Filters {
         Expr first = operands.get(0);
         return call.operator().isComparison() && Literals.isLiteral(first) && !(first instanceof Expr.NullLiteral)
                 ? call(call.operator().mirrored(), List.of(operands.get(1), first))
-                : folded;
+                : withoutSpelling(folded);
+    }
+
+    /** An integer has one spelling, so it can be compared in place of its text. */
+    private static Expr withoutSpelling(Expr expr) {
+        if (expr instanceof Expr.Call call
+                && (call.operator() == Operator.EQUAL || call.operator() == Operator.NOT_EQUAL)
+                && call.operands().get(0) instanceof Expr.Call cast
+                && cast.operator() == Operator.CAST
+                && call.operands().get(1) instanceof Expr.TextLiteral text) {
+            Expr value = cast.operands().get(0);
+            if ((value.type() == ColumnType.INT || value.type() == ColumnType.BIGINT)
+                    && Literals.parse(text.value(), value.type()) instanceof Expr.LongLiteral number
+                    && Long.toString(number.value()).equals(text.value())) {
+                return call(call.operator(), List.of(value, number));
+            }
+        }
+        return expr;
     }
 
     /** Text that is made could be far longer than the filter, and a search far costlier. A table's value is no constant. */

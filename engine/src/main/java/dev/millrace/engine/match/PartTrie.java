@@ -39,6 +39,9 @@ final class PartTrie {
     /** A bit for each number of characters that some part has in the sieve. */
     private int grams;
 
+    /** A bit for the lowest seven bits of each part's first character. */
+    private final long[] beginnings = new long[2];
+
     private final IntArrayList found = new IntArrayList();
     private boolean[] isFound = {};
 
@@ -82,11 +85,7 @@ final class PartTrie {
     /** As {@link TextIds#listParts}. Some may be missing once the effort is spent. */
     void listParts(String text, Effort effort, IntArrayList into) {
         if (kind == Dimension.Kind.INSIDE) {
-            for (int gram = 1; gram <= LONGEST_GRAM; gram++) {
-                if ((grams & (1 << gram)) != 0) {
-                    searchEverywhere(text, gram, effort);
-                }
-            }
+            searchEverywhere(text, effort);
         } else {
             search(text, 0);
         }
@@ -99,19 +98,29 @@ final class PartTrie {
         found.clear();
     }
 
-    private void searchEverywhere(String text, int gram, Effort effort) {
-        effort.add(text.length());
+    /** From the end, so that the window holds the characters that begin at each place. */
+    private void searchEverywhere(String text, Effort effort) {
+        effort.add((long) Integer.bitCount(grams) * text.length());
         long window = 0;
-        for (int at = effort.isSpent() ? text.length() : 0; at < text.length(); at++) {
-            window = window << Character.SIZE | text.charAt(at);
-            int bit = sieveBit(window, gram);
-            if ((sieve[bit >>> 6] & (1L << bit)) != 0 && at + 1 >= gram) {
-                effort.add(SEARCH_WORK + search(text, at + 1 - gram));
+        for (int at = effort.isSpent() ? -1 : text.length() - 1; at >= 0; at--) {
+            char first = text.charAt(at);
+            window = window << Character.SIZE | first;
+            if ((beginnings[first >> 6 & 1] >>> first & 1) != 0 && passesSieve(window)) {
+                effort.add(SEARCH_WORK + search(text, at));
                 if (effort.isSpent()) {
                     return;
                 }
             }
         }
+    }
+
+    private boolean passesSieve(long window) {
+        long passes = 0;
+        for (int left = grams; left != 0; left &= left - 1) {
+            int bit = sieveBit(window, Integer.numberOfTrailingZeros(left));
+            passes |= sieve[bit >>> 6] >>> bit;
+        }
+        return (passes & 1) != 0;
     }
 
     /** Returns how many characters it read. */
@@ -223,12 +232,13 @@ final class PartTrie {
     private void addToSieve(String part) {
         int gram = Math.min(part.length(), LONGEST_GRAM);
         long window = 0;
-        for (int at = 0; at < gram; at++) {
+        for (int at = gram - 1; at >= 0; at--) {
             window = window << Character.SIZE | part.charAt(at);
         }
         int bit = sieveBit(window, gram);
         sieve[bit >>> 6] |= 1L << bit;
         grams |= 1 << gram;
+        beginnings[part.charAt(0) >> 6 & 1] |= 1L << part.charAt(0);
     }
 
     private static int sieveBit(long window, int gram) {

@@ -5,14 +5,23 @@ import java.util.List;
 
 /** The room that one thread's {@link TextMemo}s share. Each may want as much as its pool of texts, and there may be thousands. */
 public final class TextMemos {
-    private static final long MOST_BYTES = 16 << 20;
+    /** With this much, about thirty can each remember a whole pool. */
+    private static final long MOST_BYTES = 64 << 20;
+
+    private static final long LEAST_ROOM_BYTES = 16 << 20;
     /** After so many blocks with no room, all start again, so that those which are in use now get it. */
     private static final int BLOCKS_WHILE_FULL = 1024;
 
     private final List<TextMemo> grown = new ArrayList<>();
     private long bytes;
+    private long roomBytes = LEAST_ROOM_BYTES;
     /** Since one was first refused, or 0. */
     private int blocksWhileFull;
+
+    /** Takes what the thread's partials may hold. */
+    public void limitTo(long partialBytes) {
+        roomBytes = Math.max(LEAST_ROOM_BYTES, 2 * Math.min(MOST_BYTES / 2, partialBytes));
+    }
 
     public long retainedBytes() {
         return bytes;
@@ -27,13 +36,13 @@ public final class TextMemos {
     }
 
     void beginBlock() {
-        if (bytes > 2 * MOST_BYTES || (blocksWhileFull > 0 && ++blocksWhileFull > BLOCKS_WHILE_FULL)) {
+        if (bytes > 2 * roomBytes || (blocksWhileFull > 0 && ++blocksWhileFull > BLOCKS_WHILE_FULL)) {
             release();
         }
     }
 
     boolean hasRoomFor(long more) {
-        boolean hasRoom = bytes + more <= MOST_BYTES;
+        boolean hasRoom = bytes + more <= roomBytes;
         blocksWhileFull = Math.max(blocksWhileFull, hasRoom ? 0 : 1);
         return hasRoom;
     }

@@ -1,5 +1,7 @@
 package dev.millrace.engine.expression;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.re2j.Matcher;
@@ -18,12 +20,14 @@ class RegexScannerTest {
 
     private final Arguments payer = new Arguments(new ColumnVector[0]);
 
-    @Test
-    void answersAsRe2Does() {
+    /** The second makes each pattern too long for a {@link ShortRegex}. */
+    @ParameterizedTest
+    @ValueSource(strings = {"", "|z{64}"})
+    void answersAsRe2Does(String alternative) {
         Random random = new Random(1);
         int matches = 0;
         for (int count = 0; count < PATTERNS; count++) {
-            String pattern = RandomRegexes.draw(random);
+            String pattern = RandomRegexes.draw(random) + alternative;
             String flags = random.nextInt(5) == 0 ? "i" : "";
             Regex regex = new Regex(pattern, flags);
             RegexOutline outline = RegexOutline.of(pattern, flags);

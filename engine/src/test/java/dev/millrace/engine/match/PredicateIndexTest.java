@@ -76,6 +76,25 @@ class PredicateIndexTest {
     }
 
     @Test
+    void anIntegerIsNotSpeltOutToBeComparedWithItsOwnSpelling() {
+        IndexRig rig = new IndexRig("k INT, n BIGINT");
+        int[] rows = IntStream.range(0, 100).toArray();
+        for (int row : rows) {
+            rig.batch.column(0).longs[row] = row - 50;
+            rig.batch.column(1).longs[row] = row % 10;
+            rig.add("k::VARCHAR = '%d'".formatted(row - 50), 0);
+        }
+        rig.batch.column(0).setNull(50);
+        assertThat(rig.match(rows)).isLessThan(10 * rows.length);
+
+        for (String text : List.of("7", "07", "+7", " 7", "-0", "7.0", "", "4294967303")) {
+            rig.add("k::VARCHAR = '" + text + "'", 0);
+            rig.add("'" + text + "' <> (k / n)::VARCHAR", 0);
+        }
+        rig.matchAndCheck(rows);
+    }
+
+    @Test
     void anAlternativeThatCanNeverPassStillSparesRowsTheFaultsOfTheNext() {
         IndexRig rig = new IndexRig("k INT, n BIGINT, m BIGINT, x DOUBLE");
         for (int i = 1; i <= 200; i++) {
