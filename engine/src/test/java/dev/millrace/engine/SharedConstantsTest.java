@@ -131,10 +131,15 @@ class SharedConstantsTest {
 
     @Test
     void aRowCostsTheSameWorkHoweverManyThresholdsThereAre() {
-        assertThat(workFor(1000)).isEqualTo(workFor(1));
+        assertThat(workFor(1000, "%s")).isEqualTo(workFor(1, "%s"));
     }
 
-    private static long workFor(int thresholds) {
+    @Test
+    void soItDoesWhereEachIsWrittenAsAProduct() {
+        assertThat(workFor(1000, "0.9 * %s")).isEqualTo(workFor(1, "%s"));
+    }
+
+    private static long workFor(int thresholds, String bound) {
         MegaGraph graph = Engine.newGraph(1);
         for (int id = 0; id < thresholds; id++) {
             graph.add(STREAM.query(
@@ -142,7 +147,7 @@ class SharedConstantsTest {
                     START,
                     1,
                     "SELECT COUNT(*), SUM(y) FILTER (WHERE x > %s)%sWHERE a = 1 GROUP BY window_end"
-                            .formatted(id / 200.0, TestStream.hop(200, 200))));
+                            .formatted(bound.formatted(id / 200.0), TestStream.hop(200, 200))));
         }
         fold(
                 graph,

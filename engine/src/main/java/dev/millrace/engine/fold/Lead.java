@@ -1,5 +1,6 @@
 package dev.millrace.engine.fold;
 
+import java.util.BitSet;
 import dev.millrace.sql.plan.Expr;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -38,6 +39,7 @@ final class Lead {
     final KeptRows tile;
 
     private final SweepTemplates templates;
+    private final BitSet columnIndexes = new BitSet();
 
     /** For each range, in order of its least key: its two ends, and where its program starts. */
     private final long[] ranges;
@@ -51,6 +53,7 @@ final class Lead {
         List<Member> owners = new ArrayList<>();
         for (Member member : members) {
             member.plan.lead = this;
+            member.plan.address = member.address;
             member.plan.at = -1;
             long[] ends = member.address.ranges();
             for (int at = 0; at < ends.length; at += 2) {
@@ -161,6 +164,11 @@ final class Lead {
         words.addElements(words.size(), plan.steps, 0, settledAt);
         words.addElements(words.size(), plan.steps, settledAt + left, plan.steps.length - settledAt - left);
         Collections.addAll(allExprs, plan.exprs);
-        Collections.addAll(columns, plan.columns);
+        for (Expr.Input column : plan.columns) {
+            if (!columnIndexes.get(column.index())) {
+                columnIndexes.set(column.index());
+                columns.add(column);
+            }
+        }
     }
 }

@@ -35,6 +35,12 @@ final class SweepPlan {
     @Nullable
     Lead lead;
 
+    /** The one by which it is swept, while it has a lead. */
+    @Nullable
+    Address address;
+
+    boolean isReviewed;
+
     /** Where its program starts in the lead's. */
     int at;
 

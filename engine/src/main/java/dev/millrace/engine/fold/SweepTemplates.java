@@ -15,8 +15,14 @@ final class SweepTemplates {
     private final List<Template> all = new ArrayList<>();
     private final Map<Template.Swept, Template> byKey = new HashMap<>();
 
+    private final Map<Template, Template> byOwn = new HashMap<>();
+
     /** The one for the folds of this template. */
     Template of(Template own) {
+        return byOwn.computeIfAbsent(own, this::find);
+    }
+
+    private Template find(Template own) {
         List<ColumnType> types = own.shape.columns().stream().map(Expr::type).toList();
         return byKey.computeIfAbsent(new Template.Swept(own.lane, types), key -> {
             all.add(new Template(all.size(), own.lane, key, null, own.shape, own.programs));

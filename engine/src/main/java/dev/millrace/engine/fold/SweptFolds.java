@@ -35,7 +35,7 @@ final class SweptFolds {
 
     private final ScopeGraph graph;
     private final FoldWorkspace work;
-    private final Filters filters = new Filters();
+    private final Filters filters;
     private final Set<SweepPlan> plans = new LinkedHashSet<>();
     private final Map<Expr, Probe> probes = new LinkedHashMap<>();
     private final Object2IntLinkedOpenHashMap<Expr.Input> columnUses = new Object2IntLinkedOpenHashMap<>(0);
@@ -51,7 +51,8 @@ final class SweptFolds {
     private long rows;
     private long reviewAtRows;
 
-    SweptFolds(ScopeGraph graph, FoldWorkspace work) {
+    SweptFolds(ScopeGraph graph, Filters filters, FoldWorkspace work) {
+        this.filters = filters;
         this.graph = graph;
         this.work = work;
     }
@@ -108,7 +109,8 @@ final class SweptFolds {
                 columnUses.removeInt(column);
             }
         }
-        changes++;
+        // One that came and went between reviews has changed nothing.
+        changes += plan.isReviewed ? 1 : -1;
     }
 
     /** Rows that wait may still be the fold's, so it stays until they are swept. */
@@ -190,10 +192,31 @@ final class SweptFolds {
         Map<Probe, List<Lead.Member>> chosen =
                 new LeadChoice(full, probes.values(), work.sweeps.rules, work.sweeps.runner(), work).choose(plans);
         work.effort.add(Sweep.REVIEW_WORK * plans.size());
+        if (sweep == null || changes + movesIn(chosen) > plans.size() / PLANS_FOR_A_CHANGE) {
+            rearrange(chosen);
+        }
+        sample = null;
+        reviewAtRows = rows + Math.min(MOST_ROWS_BETWEEN_REVIEWS, ROW_GROWTH * rows);
+    }
+
+    /** How many plans the choice would give another address, or take to or from the index. */
+    @SuppressWarnings("ReferenceEquality") // A plan's addresses are made once.
+    private long movesIn(Map<Probe, List<Lead.Member>> chosen) {
+        long moves = plans.stream().filter(plan -> plan.lead != null).count();
+        for (List<Lead.Member> members : chosen.values()) {
+            for (Lead.Member member : members) {
+                moves += member.plan().lead == null ? 1 : member.plan().address == member.address() ? -1 : 0;
+            }
+        }
+        return moves;
+    }
+
+    private void rearrange(Map<Probe, List<Lead.Member>> chosen) {
         SweepTemplates templates = new SweepTemplates();
         List<Lead> leads = new ArrayList<>();
         chosen.forEach((probe, members) -> leads.add(new Lead(probe, members, templates)));
         for (SweepPlan plan : plans) {
+            plan.isReviewed = true;
             if (plan.lead != null && leads.contains(plan.lead)) {
                 graph.takeFromIndex(plan.fold);
             } else if (plan.lead != null) {
@@ -201,9 +224,7 @@ final class SweptFolds {
             }
         }
         sweep = leads.isEmpty() ? null : new Sweep(leads, templates, chosen.values(), sweep, this, work);
-        sample = null;
         changes = 0;
-        reviewAtRows = rows + Math.min(MOST_ROWS_BETWEEN_REVIEWS, ROW_GROWTH * rows);
     }
 
     private void returnToIndex(SweepPlan plan) {

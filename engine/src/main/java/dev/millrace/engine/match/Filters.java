@@ -39,6 +39,11 @@ public final class Filters {
         return condition(foldConstants(filter, Folding.NUMBERS), false);
     }
 
+    /** Only works out its constant numbers. */
+    public Expr withNumbersMade(Expr condition) {
+        return foldConstants(condition, Folding.NUMBERS);
+    }
+
     /** Works out the constant texts of a normalised filter too. That comes second, so that it moves no condition. */
     Expr withTextsMade(Expr filter) {
         textWorkEnds = constants.work() + MOST_TEXT_WORK;
