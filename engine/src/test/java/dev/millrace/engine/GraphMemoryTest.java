@@ -120,7 +120,8 @@ final class GraphMemoryTest {
         graph.limitTo(new FoldLimits(32 * MB, false, 0, FoldLimits.UNTIMED, () -> false));
         TestStream stream = TestStream.of(0, "meter VARCHAR");
         List<RegisteredQuery> alerts = LongStream.range(0, 200)
-                .mapToObj(id -> add(stream, "SELECT meter FROM s WHERE LENGTH(meter || '" + id % 20 + "') = " + (50 + id)))
+                .mapToObj(id ->
+                        add(stream, "SELECT meter FROM s WHERE LENGTH(meter || '" + id % 20 + "') = " + (50 + id)))
                 .toList();
         long work = 0;
         for (int round = 0; round < 6; round++) {

@@ -1,9 +1,9 @@
 package dev.millrace.engine.expression;
 
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import dev.millrace.records.ColumnVector;
 import dev.millrace.records.Limits;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.function.Function;
 
 /** One row's arguments to a function, and what the function has spent on them. */

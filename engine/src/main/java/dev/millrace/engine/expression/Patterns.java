@@ -1,8 +1,8 @@
 package dev.millrace.engine.expression;
 
-import org.jspecify.annotations.Nullable;
 import dev.millrace.records.ColumnVector;
 import dev.millrace.sql.plan.Expr;
+import org.jspecify.annotations.Nullable;
 
 /** LIKE as a loop over rows. The rows of many queries come mixed, so the patterns that it has lately read are kept. */
 public final class Patterns {

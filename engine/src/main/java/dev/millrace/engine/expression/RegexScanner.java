@@ -1,12 +1,12 @@
 package dev.millrace.engine.expression;
 
-import org.jspecify.annotations.Nullable;
 import static dev.millrace.engine.expression.RegexPlaces.ANY_SETTING;
 import static dev.millrace.engine.expression.RegexPlaces.SETTINGS;
 
 import dev.millrace.sql.plan.RegexOutline;
 import dev.millrace.sql.plan.RegexTree;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a regular expression in a short ASCII text, about ten times sooner than RE2/J. It follows all the {@linkplain RegexPlaces places}
@@ -86,7 +86,11 @@ final class RegexScanner {
 
     /** In hundreds of bytes. */
     int weight() {
-        return 3 + (Long.BYTES * (taken.length + groups.length) + Integer.BYTES * edges.length + (quick == null ? 0 : quick.retainedBytes())) / 100;
+        return 3
+                + (Long.BYTES * (taken.length + groups.length)
+                                + Integer.BYTES * edges.length
+                                + (quick == null ? 0 : quick.retainedBytes()))
+                        / 100;
     }
 
     /** Gives 0 if there is any match. */
@@ -99,7 +103,10 @@ final class RegexScanner {
 
     /** Gives the span of a group in the first match, or with 0 that of the match. */
     long locate(String text, long group, Arguments payer) {
-        if (!canRead(text) || isLazy || group > groupCount || (group > 0 && (hasWordEdges || (repeatedGroups >>> group & 1) != 0))) {
+        if (!canRead(text)
+                || isLazy
+                || group > groupCount
+                || (group > 0 && (hasWordEdges || (repeatedGroups >>> group & 1) != 0))) {
             return UNSURE;
         }
         long match = quick == null ? UNSURE : quick.locate(text, payer);

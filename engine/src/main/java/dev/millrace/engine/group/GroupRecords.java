@@ -37,6 +37,7 @@ public class GroupRecords extends Cells {
     final CellLayout layout;
     final int stride;
     private int size;
+    private int arrangement;
 
     /** Open addressing, at most half full: one more than a record's number, or 0. */
     private int[] table = IntArrays.EMPTY_ARRAY;
@@ -48,6 +49,11 @@ public class GroupRecords extends Cells {
         super(CELL + layout.wordCount());
         this.layout = layout;
         stride = CELL + layout.wordCount();
+    }
+
+    /** Changes whenever groups get other numbers. */
+    public final int arrangement() {
+        return arrangement;
     }
 
     public final int size() {
@@ -218,6 +224,7 @@ public class GroupRecords extends Cells {
 
     /** Keeps only these records, numbered anew in this order. */
     void rearrange(int[] groups, int count) {
+        arrangement++;
         Cells old = replaceWithEmpty(Math.min(capacity(), (count + count / 2 + 1) * stride));
         byte[] oldKeys = longKeys;
         longKeys = longKeyBytes == 0 ? ByteArrays.EMPTY_ARRAY : new byte[(int) ((long) longKeyBytes * count / size)];

@@ -84,7 +84,7 @@ final class KeyedState extends PaneState {
         if (rollup != null && known != null) {
             return commons.writer.begin(query, known.coarse().size())
                     && commons.writer.write(query, rollup.of(known, projection.groupRows.layout));
-        } else if (!commons.writer.begin(query, all.size())) {
+        } else if (!commons.writer.begin(query, all, start)) {
             return false;
         }
         int[] order = projection.readsInOrder() ? all.sort() : null;

@@ -98,6 +98,7 @@ final class Projection {
     final @Nullable Rollup rollup;
     final GroupRows groupRows;
     final @Nullable Expr having;
+    final Shortlists.@Nullable Lead lead;
     final @Nullable Ranking ranking;
     final Expr[] outputs;
     private final ColumnVector[] bounds;
@@ -123,6 +124,9 @@ final class Projection {
         this.groupRows = groupRows;
         this.bounds = bounds;
         having = shape.having.equals(Literals.TRUE) ? null : shape.having;
+        lead = rollup == null
+                ? Shortlists.Lead.of(shape.having, shape.rows.types().size())
+                : null;
         ranking = shape.ranking;
         outputs = shape.outputs.toArray(Expr[]::new);
         List<Expr> selecting = new ArrayList<>(List.of(shape.having));

@@ -4,6 +4,7 @@ import dev.millrace.engine.expression.BrokenOff;
 import dev.millrace.engine.expression.Effort;
 import dev.millrace.engine.expression.StrictEvaluator;
 import dev.millrace.engine.group.GroupKeys;
+import dev.millrace.engine.group.GroupRecords;
 import dev.millrace.engine.group.WindowGroups;
 import dev.millrace.records.ColumnVector;
 import dev.millrace.records.ResultValues;
@@ -26,6 +27,7 @@ final class WindowWriter {
     private final int[] everyRow;
     private final int[] passed;
     private final GroupBlock block;
+    private final Shortlists shortlists = new Shortlists();
 
     /** How many aggregates of the window in hand overflowed. */
     private long overflows;
@@ -38,6 +40,11 @@ final class WindowWriter {
         work = results.room.work();
         effort = work.effort;
         evaluator = new StrictEvaluator(effort);
+    }
+
+    /** As the other, for groups that the query may not have to read all of. Its rows are those from a time on. */
+    boolean begin(StandingQuery query, GroupRecords groups, long readsFrom) {
+        return !query.brokenOff && begin(query, shortlists.begin(query, groups, readsFrom));
     }
 
     /** Charges the query for a window of so many groups. Unless that breaks it off, it returns true, and {@link #write} must follow. */
@@ -77,6 +84,7 @@ final class WindowWriter {
     private boolean write(StandingQuery query, WindowGroups window, int @Nullable [] order, long faults) {
         try {
             boolean anyGroup = writeWindow(query, window, order, faults);
+            shortlists.finish();
             work.end(query);
             return anyGroup;
         } catch (BrokenOff spent) {
@@ -86,6 +94,7 @@ final class WindowWriter {
     }
 
     void release() {
+        shortlists.release();
         if (hasLargeScratch) {
             evaluator.reset();
             hasLargeScratch = false;
@@ -116,6 +125,7 @@ final class WindowWriter {
 
     private void breakOff(StandingQuery query) {
         query.brokenOff = true;
+        shortlists.finish();
         Objects.requireNonNull(query.projection).groupRows.release(GroupRows.CAPACITY);
         evaluator.reset();
         results.dropWindowInHand();
@@ -127,9 +137,17 @@ final class WindowWriter {
         GroupRows rows = projection.groupRows;
         Expr having = projection.having;
         boolean anyGroup = false;
-        for (int next = 0; next < window.size(); ) {
-            next = block.fill(window, null, next, window.size());
+        Shortlists.Shortlist few = shortlists.shortlist();
+        Shortlists.Order order = shortlists.wanted();
+        for (int next = 0, count = few == null ? window.size() : few.groups().length; next < count; ) {
+            next = block.fill(window, few == null ? null : few.groups(), next, count);
             overflows += rows.set(window, block, query, projection.keysToSelect);
+            if (order != null) {
+                order.add(
+                        rows.batch.column(
+                                Objects.requireNonNull(projection.lead).column().index()),
+                        block);
+            }
             anyGroup |= block.count > 0;
             if (having == null) {
                 passing.add(rows.batch, block.groups, everyRow, block.count, evaluator);
@@ -139,7 +157,11 @@ final class WindowWriter {
                 passing.add(rows.batch, block.groups, passed, passedCount, evaluator);
             }
         }
-        return anyGroup;
+        if (order != null) {
+            order.sort(overflows, anyGroup);
+        }
+        overflows = few == null ? overflows : few.overflows();
+        return few == null ? anyGroup : few.hasAnyGroup();
     }
 
     private int writeRows(

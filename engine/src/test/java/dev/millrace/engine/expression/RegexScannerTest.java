@@ -1,7 +1,5 @@
 package dev.millrace.engine.expression;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.re2j.Matcher;
@@ -11,6 +9,8 @@ import dev.millrace.sql.plan.RegexOutline;
 import java.util.Random;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RegexScannerTest {
     private static final int PATTERNS = 4000 * Integer.getInteger("fuzz.times", 1);
