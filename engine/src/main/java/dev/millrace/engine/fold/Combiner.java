@@ -12,16 +12,17 @@ import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The combine step. It reads only the partials, so it works on a node that does not know their queries. */
 public final class Combiner {
     private final Map<Bytes, CellLayout> layouts = new HashMap<>();
     private final BodyMerger merger = new BodyMerger();
+    private final Long2ObjectLinkedOpenHashMap<Merged> byQuery = new Long2ObjectLinkedOpenHashMap<>();
 
     private Combiner() {}
 
@@ -31,7 +32,7 @@ public final class Combiner {
             partials.forEach(out::putRaw);
             return out.view();
         }
-        Long2ObjectLinkedOpenHashMap<List<PartialEntry>> byQuery = new Long2ObjectLinkedOpenHashMap<>();
+        Combiner combiner = new Combiner();
         Map<LateEntry.Audience, LateRows> late = new LinkedHashMap<>();
         for (Bytes partial : partials) {
             for (ByteReader in = new ByteReader(partial); in.remaining() > 0; ) {
@@ -40,38 +41,68 @@ public final class Combiner {
                     LateEntry leftOut = LateEntry.of(entry);
                     late.merge(leftOut.audience(), leftOut.rows(), LateRows::plus);
                 } else {
-                    byQuery.computeIfAbsent(entry.queryId(), id -> new ArrayList<>())
-                            .add(entry);
+                    combiner.add(entry);
                 }
             }
         }
         late.forEach((audience, rows) -> new LateEntry(audience, rows).write(out));
-        Combiner combiner = new Combiner();
-        for (List<PartialEntry> entries : byQuery.values()) {
-            (entries.size() == 1 ? entries.get(0) : combiner.merge(entries)).write(out);
-        }
+        combiner.byQuery.values().forEach(merged -> merged.write(out));
         return out.view();
     }
 
-    private PartialEntry merge(List<PartialEntry> entries) {
-        long faults = 0;
-        ByteWriter body = new ByteWriter(0);
-        Groups groups = null;
-        for (PartialEntry entry : entries) {
+    private void add(PartialEntry entry) {
+        Merged merged = byQuery.get(entry.queryId());
+        if (merged == null) {
+            byQuery.put(entry.queryId(), new Merged(entry));
+        } else {
+            merged.add(entry);
+        }
+    }
+
+    /** One fold's entries so far. A lone body is passed on unread. */
+    private final class Merged {
+        private final long queryId;
+        private long faults;
+        private Bytes firstBody;
+        private @Nullable Groups groups;
+
+        Merged(PartialEntry first) {
+            queryId = first.queryId();
+            faults = first.faults();
+            firstBody = first.body();
+        }
+
+        void add(PartialEntry entry) {
             faults += entry.faults();
-            ByteReader in = new ByteReader(entry.body());
-            if (in.remaining() > 0) {
-                Bytes description = in.getBytes();
+            if (firstBody.length() == 0) {
+                firstBody = entry.body();
+            } else if (entry.body().length() > 0) {
                 if (groups == null) {
-                    groups = new Groups(layouts.computeIfAbsent(description, CellLayout::describedBy));
-                    body.putBytes(description);
+                    groups = new Groups(layouts.computeIfAbsent(description(), CellLayout::describedBy));
+                    merge(firstBody, groups);
                 }
-                merger.merge(in, groups);
+                merge(entry.body(), groups);
             }
         }
-        if (groups != null) {
-            groups.writeBody(body);
+
+        void write(ByteWriter out) {
+            Bytes body = firstBody;
+            if (groups != null) {
+                ByteWriter written = new ByteWriter(firstBody.length()).putBytes(description());
+                groups.writeBody(written);
+                body = written.view();
+            }
+            new PartialEntry(queryId, faults, body).write(out);
         }
-        return new PartialEntry(entries.get(0).queryId(), faults, body.view());
+
+        private Bytes description() {
+            return new ByteReader(firstBody).getBytes();
+        }
+
+        private void merge(Bytes body, Groups into) {
+            ByteReader in = new ByteReader(body);
+            in.advance(in.getCount());
+            merger.merge(in, into);
+        }
     }
 }

@@ -9,13 +9,16 @@ import dev.millrace.records.wire.Bytes;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.ToIntFunction;
 
 /** Divides the windowed bodies of partials by their keys. */
 public final class BodySlices {
     private static final int NO_PART = -1;
+    private static final int MANY_PARTS = -2;
+
+    private record Part(ByteWriter keys, IntArrayList cells) {}
 
     private BodySlices() {}
 
@@ -55,38 +58,51 @@ public final class BodySlices {
     private static List<Bytes> divide(Bytes body, int parts, ToIntFunction<Bytes> partOfKey) {
         ByteReader in = new ByteReader(body);
         Bytes description = in.getBytes();
-        ByteWriter[] keysByPart = new ByteWriter[parts];
-        IntArrayList[] groupsByPart = new IntArrayList[parts];
-        Arrays.setAll(keysByPart, part -> new ByteWriter());
-        Arrays.setAll(groupsByPart, part -> new IntArrayList());
+        Bytes keys = in.getBytes();
+        List<Bytes> bodies = new ArrayList<>(Collections.nCopies(parts, Bytes.EMPTY));
+        int sole = solePartOf(keys, partOfKey);
+        if (sole != MANY_PARTS) {
+            if (sole != NO_PART) {
+                bodies.set(sole, body);
+            }
+            return bodies;
+        }
+        Part[] found = new Part[parts];
+        CellLayout layout = CellLayout.describedBy(description);
         int count = 0;
-        for (ByteReader keys = new ByteReader(in.getBytes()); keys.remaining() > 0; count++) {
-            Bytes key = keys.getBytes();
+        for (ByteReader each = new ByteReader(keys); each.remaining() > 0; count++) {
+            Bytes key = each.getBytes();
             int part = partOfKey.applyAsInt(key);
             if (part != NO_PART) {
-                keysByPart[part].putBytes(key);
-                groupsByPart[part].add(count);
+                if (found[part] == null) {
+                    found[part] = new Part(new ByteWriter(), new IntArrayList());
+                }
+                found[part].keys().putBytes(key);
+                found[part].cells().add(count * layout.wordCount());
             }
         }
-        CellLayout layout = CellLayout.describedBy(description);
-        Totals all = null;
-        List<Bytes> bodies = new ArrayList<>(parts);
+        Totals all = new Totals(layout, count);
+        layout.mergeWritten(in, all.cells, count, all);
         for (int part = 0; part < parts; part++) {
-            IntArrayList groups = groupsByPart[part];
-            if (groups.isEmpty() || groups.size() == count) {
-                bodies.add(groups.isEmpty() ? Bytes.EMPTY : body);
-                continue;
+            if (found[part] != null) {
+                IntArrayList cells = found[part].cells();
+                ByteWriter out = new ByteWriter().putBytes(description).putBytes(found[part].keys().view());
+                layout.write(all, cells.elements(), cells.size(), out);
+                bodies.set(part, out.view());
             }
-            if (all == null) {
-                all = new Totals(layout, count);
-                layout.mergeWritten(in, all.cells, count, all);
-            }
-            int[] cells = all.cells;
-            groups.replaceAll((int group) -> cells[group]);
-            ByteWriter out = new ByteWriter().putBytes(description).putBytes(keysByPart[part].view());
-            layout.write(all, groups.elements(), groups.size(), out);
-            bodies.add(out.view());
         }
         return bodies;
+    }
+
+    /** Most bodies have one group, and are passed on as they are. */
+    private static int solePartOf(Bytes allKeys, ToIntFunction<Bytes> partOfKey) {
+        ByteReader keys = new ByteReader(allKeys);
+        int part = keys.remaining() == 0 ? NO_PART : partOfKey.applyAsInt(keys.getBytes());
+        while (keys.remaining() > 0) {
+            if (partOfKey.applyAsInt(keys.getBytes()) != part) {
+                return MANY_PARTS;
+            }
+        }
+        return part;
     }
 }
