@@ -15,6 +15,8 @@ import dev.millrace.cluster.view.RoutePlan.Way;
 import dev.millrace.engine.Engine;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.records.wire.Codec;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -117,7 +119,7 @@ public final class Dealing {
     private List<Hand.HandToReduce> deal(LanePartial partial, Way way) {
         Hand first = Hand.of(way, partial.epochEnd(), 0);
         List<List<Bytes>> byPartition = IntStream.of(first.partitions())
-                .mapToObj(partition -> Engine.deal(partial.lane(), partial.pieceOf(partition), way.hands()))
+                .mapToObj(partition -> deal(partial, partition, way.hands()))
                 .toList();
         clock.count(Work.DEALT_BYTE, way.hands() == 1 ? 0 : bytesFor(way, partial));
         return IntStream.range(0, way.hands())
@@ -129,5 +131,12 @@ public final class Dealing {
                     return new Hand.HandToReduce(first.withIndex(index), partial.with(List.of(piece)));
                 })
                 .toList();
+    }
+
+    /** All that has no key is in the engine's first hand, so each shard begins at another. */
+    private static List<Bytes> deal(LanePartial partial, int partition, int count) {
+        List<Bytes> hands = new ArrayList<>(Engine.deal(partial.lane(), partial.pieceOf(partition), count));
+        Collections.rotate(hands, partition * count / ClusterView.PARTITIONS);
+        return hands;
     }
 }

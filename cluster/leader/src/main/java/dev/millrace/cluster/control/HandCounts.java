@@ -5,6 +5,7 @@ import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.RoutePlan;
 import dev.millrace.cluster.view.RoutePlan.Way;
 import dev.millrace.cluster.view.ShardId;
+import dev.millrace.cluster.view.Topology;
 import dev.millrace.engine.Lane;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -46,11 +47,13 @@ final class HandCounts {
     /** A plan without its members. */
     record Layout(int seats, List<Way> ways, boolean hasShadows) {}
 
-    /** The counts that are of the whole plan. A lane stands for its bundles, and a shard for its hands. */
+    /** The counts that are of the whole plan. A lane stands for its bundles, and a shard for whether it is dealt. */
     private enum Overall {
         SEATS,
         SHADOWS
     }
+
+    private record Hands(Lane lane) {}
 
     private final boolean dealsEverything;
 
@@ -93,24 +96,30 @@ final class HandCounts {
         boolean wantsShadows = sizes.size() >= (dealsEverything ? 2 : RoutePlan.LEAST_FOLDERS_FOR_SHADOWS);
         List<Way> ways = new ArrayList<>(bundles);
         ways.addAll(spread(dealt, Math.min(forBundles, seats - widest), seats));
-        return new Layout(
-                seats,
-                List.copyOf(ways),
-                settle(Overall.SHADOWS, current.hasShadows() ? 1 : 0, wantsShadows ? 1 : 0) > 0);
+        return new Layout(seats, List.copyOf(ways), holds(Overall.SHADOWS, current.hasShadows(), wantsShadows));
     }
 
-    /** A large shard gets a way of its own, with several hands. The others share a few <em>bundles</em> of one hand each, if need be. */
+    /**
+     * A lane's large shards share one way, with several hands, so that a folder sends each reducer one message. The others share a few
+     * <em>bundles</em> of one hand each, if need be.
+     */
     private void reviewLane(Load load, RoutePlan current, List<Way> bundles, List<Way> dealt) {
-        List<Integer> others = new ArrayList<>();
+        Way earlier = current.waysOf(load.lane).stream()
+                .filter(way -> way.hands() > 1)
+                .findFirst()
+                .orElse(new Way(load.lane, List.of(), List.of()));
+        List<Integer> large = new ArrayList<>();
         for (ShardId shard : ShardId.allOf(load.lane).toList()) {
-            Way way = current.wayOf(shard);
-            int hands =
-                    settle(shard, way == null || way.hands() == 1 ? 0 : way.hands(), load.handsFor(shard.partition()));
-            if (hands > 0) {
-                dealt.add(new Way(load.lane, List.of(shard.partition()), range(0, hands)));
-            } else {
-                others.add(shard.partition());
+            int partition = shard.partition();
+            if (holds(shard, earlier.partitions().contains(partition), load.isLarge(partition))) {
+                large.add(partition);
             }
+        }
+        int hands = settle(new Hands(load.lane), earlier.hands(), load.hands());
+        List<Integer> others = new ArrayList<>(range(0, ClusterView.PARTITIONS));
+        if (hands > 0 && !large.isEmpty()) {
+            dealt.add(new Way(load.lane, List.copyOf(large), range(0, hands)));
+            others.removeAll(large);
         }
         int kept = (int) current.waysOf(load.lane).stream()
                 .filter(way -> way.hands() == 1)
@@ -146,6 +155,10 @@ final class HandCounts {
         return changes ? needed : kept;
     }
 
+    private boolean holds(Object choice, boolean isKept, boolean isNeeded) {
+        return settle(choice, isKept ? 1 : 0, isNeeded ? 1 : 0) > 0;
+    }
+
     private static int affordable(int folders, int nodes) {
         return Math.min(MOST_HANDS, Math.min(folders / FOLDERS_PER_HAND, nodes / NODES_PER_HAND));
     }
@@ -176,18 +189,35 @@ final class HandCounts {
             }
         }
 
-        /** It supposes that every folder's piece is like the largest, as they will be if its keys turn hot. So reducers are in place before. */
-        int handsFor(int partition) {
-            long hot = largest[partition] * folders;
-            int affordable = affordable(folders, nodes);
-            if (!lane.hasWindows() || hot == 0) {
-                return 0;
-            } else if (dealsEverything) {
-                return Math.max(2, affordable);
+        boolean isLarge(int partition) {
+            long hot = bytesIfHot(partition);
+            if (!lane.hasWindows() || hot == 0 || dealsEverything) {
+                return lane.hasWindows() && hot > 0;
             }
             long all = Arrays.stream(bytes).sum() - bytes[partition] + hot;
-            boolean gains = hot > MOST_HANDS_MERGED_DIRECTLY * handBytes && hot * affordable > LEAST_GAIN * all;
-            return gains ? (int) Math.min(affordable, 1 + hot / handBytes) : 0;
+            return hot > MOST_HANDS_MERGED_DIRECTLY * handBytes && hot * affordable(folders, nodes) > LEAST_GAIN * all;
+        }
+
+        /** For all that the large shards get now, and for any one of them to turn hot. */
+        int hands() {
+            int[] large = IntStream.range(0, ClusterView.PARTITIONS)
+                    .filter(this::isLarge)
+                    .toArray();
+            if (large.length == 0) {
+                return 0;
+            }
+            long now = IntStream.of(large).mapToLong(each -> bytes[each]).sum();
+            long growth = IntStream.of(large)
+                    .mapToLong(each -> bytesIfHot(each) - bytes[each])
+                    .max()
+                    .orElseThrow();
+            long wanted = dealsEverything ? MOST_HANDS : 1 + (now + growth) / handBytes;
+            return (int) Math.max(2, Math.min(affordable(folders, nodes), wanted));
+        }
+
+        /** If its keys turn hot, a pool of folders will each have a piece like the largest. So reducers are in place before. */
+        private long bytesIfHot(int partition) {
+            return Math.max(bytes[partition], largest[partition] * Math.min(folders, Topology.FIRST_POOL));
         }
 
         /** With a bundle for each shard there would be no fewer messages. */

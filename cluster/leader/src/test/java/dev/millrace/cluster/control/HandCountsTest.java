@@ -57,12 +57,13 @@ class HandCountsTest {
     }
 
     @Test
-    void eachShardOfALargeClusterHasHandsByItsOwnBytesAndTheyUseAllSeats() {
+    void theLargeShardsOfALaneShareOneWayThatUsesAllSeats() {
         review(300, 200, EVEN, EVEN);
 
         assertThat(plan.waysOf(Lane.WHOLE_SECONDS))
-                .extracting(Way::hands)
-                .containsExactly(29, 29, 29, 29, 29, 48, 29, 29);
+                .singleElement()
+                .returns(List.of(0, 1, 2, 3, 4, 5, 6, 7), Way::partitions)
+                .returns(64, Way::hands);
         assertThat(plan.ways().stream().flatMap(way -> way.seats().stream()).distinct())
                 .hasSize(plan.seatCount())
                 .hasSize(65);
@@ -71,12 +72,19 @@ class HandCountsTest {
     }
 
     @Test
+    void foldersThatHaveLittleBringNoMoreHandsThanAPoolOfHotOnes() {
+        review(300, 120, LOPSIDED, TINY);
+
+        assertThat(hotWay().hands()).isEqualTo(10);
+    }
+
+    @Test
     void handsGoOnlyOnceTheyHaveBeenNeedlessForAWhile() {
         review(300, 200, EVEN, EVEN);
 
         time += 9000;
         review(300, 200, TINY, TINY);
-        assertThat(hotWay().hands()).isEqualTo(48);
+        assertThat(hotWay().hands()).isEqualTo(64);
         time += 1000;
         assertThat(review(300, 200, TINY, TINY).waysOf(Lane.WHOLE_SECONDS)).isEmpty();
     }
