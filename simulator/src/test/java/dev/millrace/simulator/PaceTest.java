@@ -259,6 +259,20 @@ final class PaceTest {
         assertThat(world.runUntil(() -> view().slow().isEmpty(), 70_000)).isTrue();
     }
 
+    @Test
+    void aNodeThatHasRecoveredMakesWayForOneThatIsSlow() {
+        begin(5);
+        int leader = hosts.indexOf(leader());
+        for (int step = 1; step <= 2; step++) {
+            Host slow = hosts.get((leader + step) % hosts.size());
+            int id = Objects.requireNonNull(view().member(slow.address())).id();
+            suffer(slow, Trouble.SLOW_LINK);
+
+            assertThat(world.runUntil(() -> view().slow().contains(id), 5000)).isTrue();
+            assertThat(view().slow()).containsExactly(id);
+        }
+    }
+
     /** Raft reaches it once in each round trip, and the tree all the time. */
     @Test
     void aVoterBehindASlowLinkTrailsSteadily() {

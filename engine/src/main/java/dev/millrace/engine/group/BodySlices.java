@@ -86,7 +86,9 @@ public final class BodySlices {
         for (int part = 0; part < parts; part++) {
             if (found[part] != null) {
                 IntArrayList cells = found[part].cells();
-                ByteWriter out = new ByteWriter().putBytes(description).putBytes(found[part].keys().view());
+                ByteWriter out = new ByteWriter()
+                        .putBytes(description)
+                        .putBytes(found[part].keys().view());
                 layout.write(all, cells.elements(), cells.size(), out);
                 bodies.set(part, out.view());
             }

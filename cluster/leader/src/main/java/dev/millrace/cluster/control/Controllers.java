@@ -154,7 +154,7 @@ public final class Controllers implements Control {
         holdMemory.review(decisions::add);
         pace.review(make);
 
-        health.review(make);
+        health.review(messenger.address(), make);
         reducers.review(time, make);
         placement.review(
                 new PlacementOrders(decisions), decisions.stream().noneMatch(Decision.ShardsSaved.class::isInstance));

@@ -7,6 +7,7 @@ import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.Topology;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -117,7 +118,7 @@ final class NodeHealth {
     }
 
     /** Call a few times a second. */
-    void review(Consumer<Change> make) {
+    void review(String leader, Consumer<Change> make) {
         long stepMs = Math.min(LONGEST_STEP_MS, view.time() - reviewedAt);
         reviewedAt = view.time();
         List<Member> active = view.topology().active();
@@ -127,10 +128,6 @@ final class NodeHealth {
         ShardId.ORDINARY.forEach(shard -> addTrailingReplicas(shard, scatterMs, plainlySlow));
         Set<Integer> slow = slowerBy(SLOWER_BY_MS, excessMs);
         slow.addAll(plainlySlow);
-        long room = active.size() / NODES_PER_SLOW_ONE
-                - active.stream()
-                        .filter(member -> isLastinglySlow(member) || (isHeldSlow(member) && slow.contains(member.id())))
-                        .count();
         for (Member member : active) {
             Standing standing = standingOf(member);
             noteReturn(member, standing);
@@ -139,7 +136,9 @@ final class NodeHealth {
             standing.slowMs = Math.max(0, Math.min(LASTING_MS, standing.slowMs + (isSlow ? stepMs : -stepMs)));
             // Less than plain slowness may be a run of hiccups, so it must outlast the samples that first showed it.
             long afterMs = plainlySlow.contains(member.id()) ? DEGRADED_AFTER_MS : 2 * DEGRADED_AFTER_MS;
-            if (isSlow && standing.slowMs >= afterMs && (isHeldSlow(member) || room-- > 0)) {
+            if (isSlow
+                    && standing.slowMs >= afterMs
+                    && (isHeldSlow(member) || makeRoom(member.address().equals(leader)))) {
                 holdSlow(standing, leavesAShardNoRace(member));
             }
         }
@@ -151,6 +150,28 @@ final class NodeHealth {
         if (!returning.equals(view.returning())) {
             make.accept(new Change.ReturningChanged(returning));
         }
+    }
+
+    /**
+     * Whether one more may be called slow. If need be, it ends the probation of one that has recovered. The leader takes no voter's place,
+     * or a lead that slows whoever has it would go back and forth.
+     */
+    private boolean makeRoom(boolean isForLeader) {
+        List<Member> active = view.topology().active();
+        List<Member> held = active.stream().filter(this::isHeldSlow).toList();
+        int excess = held.size() + 1 - active.size() / NODES_PER_SLOW_ONE;
+        List<Standing> recovered = held.stream()
+                .filter(member -> !isLastinglySlow(member)
+                        && !(isForLeader && view.voters().contains(member.address())))
+                .map(this::standingOf)
+                .filter(standing -> standing.slowMs == 0)
+                .sorted(Comparator.comparingLong(standing -> standing.slowUntil))
+                .toList();
+        if (recovered.size() < excess) {
+            return false;
+        }
+        recovered.stream().limit(Math.max(0, excess)).forEach(standing -> standing.slowUntil = 0);
+        return true;
     }
 
     private List<Integer> idsOf(Predicate<Member> chosen) {
