@@ -149,6 +149,7 @@ Each file records one design decision: the problem, what was tried and measured,
 - [simulator](simulator.md): Simulating whole clusters
 - [sick-machines](sick-machines.md): One sick machine: whom a stream waits for, and when the wait ends
 - [sinks](sinks.md): Sinks
+- [sinks-of-many-alarms](sinks-of-many-alarms.md): One sink for many alarms, and labels
 - [soak-and-second-check](soak-and-second-check.md): A soak for containment, and the promises checked again
 - [spare-replicas](spare-replicas.md): Spare replicas still compute every window
 - [splitting-shards](splitting-shards.md): Splitting shards

@@ -23,7 +23,7 @@ export class Sinks {
       .sort((one, other) => isWell(one) - isWell(other))
       .map((sink) => [
         html("bdi", {}, sink.name),
-        queryLink(sink.query),
+        sink.query.startsWith("ALARMS LIKE '") ? html("bdi", {}, sink.query) : queryLink(sink.query),
         html("span", { class: isWell(sink) ? "good" : "warn" }, sink.state),
         sink.delivered_through > 0 && instant(sink.delivered_through),
         sink.problem,

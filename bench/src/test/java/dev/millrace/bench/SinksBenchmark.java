@@ -80,7 +80,7 @@ public final class SinksBenchmark {
     }
 
     /** Raises so many new meters, and gives their delays in order. With no gap, each counts from the first one's sending. */
-    private static long[] raise(int count, long gapMs, Producer producer, Map<Integer, Long> heardAtNanos)
+    static long[] raise(int count, long gapMs, Producer producer, Map<Integer, Long> heardAtNanos)
             throws InterruptedException {
         int first = heardAtNanos.size();
         long[] sentAtNanos = new long[count];
@@ -99,8 +99,7 @@ public final class SinksBenchmark {
                 .toArray();
     }
 
-    private static HttpServer listen(int port, Optional<URI> onward, Map<Integer, Long> heardAtNanos)
-            throws IOException {
+    static HttpServer listen(int port, Optional<URI> onward, Map<Integer, Long> heardAtNanos) throws IOException {
         HttpClient client =
                 HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
         HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), port), 0);

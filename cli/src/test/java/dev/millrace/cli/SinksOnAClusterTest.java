@@ -59,14 +59,7 @@ class SinksOnAClusterTest {
             client.sql(FEED.formatted(webhook.url()));
             send(cluster, "7,0\n8,0");
             await(() -> tries.get() >= 2);
-            Object leader = client.status().get("leader");
-            ProcessHandle victim = cluster.nodes().stream()
-                    .filter(node -> node.address().equals(leader))
-                    .flatMap(node -> ProcessHandle.of(node.pid()).stream())
-                    .findAny()
-                    .orElseThrow();
-            victim.destroyForcibly();
-            victim.onExit().join();
+            killLeader(cluster, client);
 
             await(() -> !pager.postsWith(alert("firing", 7)).isEmpty()
                     && !pager.postsWith(alert("firing", 8)).isEmpty());
@@ -87,6 +80,42 @@ class SinksOnAClusterTest {
                             post.key().equals(first.key()) && post.body().equals(first.body()))
                     .allMatch(post -> "Bearer sesame".equals(post.authorization()))
                     .anyMatch(post -> post.status() == 204);
+        } finally {
+            cluster.stop();
+        }
+    }
+
+    @Test
+    void oneSinkPagesForExactlyTheRaisedOfFortyThousandAlarmsThoughTheLeaderIsKilled() throws Exception {
+        assumeTrue(Alertmanager.isInstalled());
+        LocalCluster cluster = new LocalCluster(dir.resolve("cluster"), 3, FreePorts.inARow(6), null, List.of());
+        cluster.start();
+        try (Receiver pager = new Receiver(() -> 200);
+                Alertmanager alertmanager = new Alertmanager(dir, pager);
+                MillraceClient client = MillraceClient.connect(
+                        cluster.nodes().stream().map(LocalNode::url).toList())) {
+            String alarm =
+                    "CREATE ALARM over_%1$d WITH (labels = 'severity=page,team=t%2$d') ON readings PER meter_id WHERE meter_id = %1$d RAISE WHEN voltage > 253;";
+            client.sql(ALARM
+                    + IntStream.range(0, 40_000)
+                            .mapToObj(meter -> alarm.formatted(meter, meter % 7))
+                            .collect(Collectors.joining()));
+            client.sql("CREATE SINK page FROM ALARMS LIKE 'over_%' WITH (connector = 'http', url = '"
+                    + alertmanager.alertsUrl() + "', format = 'alertmanager')");
+            send(cluster, readings(IntStream.range(0, 150).map(n -> 131 * n), 260));
+            killLeader(cluster, client);
+            send(cluster, readings(IntStream.range(150, 300).map(n -> 131 * n), 260));
+
+            awaitFiring(alertmanager, IntStream.range(0, 300).map(n -> 131 * n));
+            assertThat(Pattern.compile("\"labels\":(\\{[^}]*})")
+                            .matcher(alertmanager.firing())
+                            .results()
+                            .map(found -> found.group(1)))
+                    .containsExactlyInAnyOrderElementsOf(IntStream.range(0, 300)
+                            .mapToObj(n ->
+                                    "{\"alertname\":\"over_%1$d\",\"meter_id\":\"%1$d\",\"severity\":\"page\",\"team\":\"t%2$d\"}"
+                                            .formatted(131 * n, 131 * n % 7))
+                            .toList());
         } finally {
             cluster.stop();
         }
@@ -168,6 +197,17 @@ class SinksOnAClusterTest {
                     .isNotEmpty()
                     .allSatisfy(log -> assertThat(log).content().doesNotContain("sesame"));
         }
+    }
+
+    private static void killLeader(LocalCluster cluster, MillraceClient client) {
+        Object leader = client.status().get("leader");
+        ProcessHandle victim = cluster.nodes().stream()
+                .filter(node -> node.address().equals(leader))
+                .flatMap(node -> ProcessHandle.of(node.pid()).stream())
+                .findAny()
+                .orElseThrow();
+        victim.destroyForcibly();
+        victim.onExit().join();
     }
 
     private static String exampleOfTheManual() throws IOException {

@@ -142,6 +142,12 @@ public final class Limits {
     public static final int SINK_STATEMENTS = 3 * SINKS;
     /** Of a sink's URL, and of its authorization. */
     public static final int SINK_OPTION_CHARS = 8192;
+    /** Of the sinks, since each of these has state for every alarm that it follows. */
+    public static final int SINKS_OF_MANY_ALARMS = 32;
+
+    public static final int SINK_PATTERN_CHARS = 256;
+    /** Of an alarm's option {@code labels}. */
+    public static final int LABEL_CHARS = 1024;
 
     /** Past this, entries of the audit record move from the voters' memory to the log. */
     public static final int AUDIT_CHARS = 8 << 20;

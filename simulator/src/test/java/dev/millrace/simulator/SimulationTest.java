@@ -27,7 +27,8 @@ class SimulationTest {
                                 Simulation.FIRST_REDUCED_SEED,
                                 Workload.FIRST_BACKFILL_SEED,
                                 Workload.FIRST_PATTERN_SEED,
-                                Workload.FIRST_REVISING_SEED)
+                                Workload.FIRST_REVISING_SEED,
+                                Workload.FIRST_SEED_OF_MANY)
                         .flatMap(first -> LongStream.range(first, first + 10)));
     }
 

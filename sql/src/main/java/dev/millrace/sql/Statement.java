@@ -5,6 +5,7 @@ import dev.millrace.records.Priority;
 import dev.millrace.records.Schema;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.AlarmAction;
+import dev.millrace.sql.plan.AlarmLabel;
 import dev.millrace.sql.plan.Derivation;
 import dev.millrace.sql.plan.Flavour;
 import dev.millrace.sql.plan.OwnTime;
@@ -53,6 +54,7 @@ public sealed interface Statement
      * @param schema the stream's, as the plan reads it
      * @param flavours as in a {@link StoredPlan}, and so is {@code absentInputs}
      * @param backfillMs how long ago it is to start, or 0
+     * @param labels only an alarm has any
      */
     record CreateQuery(
             Name name,
@@ -68,10 +70,11 @@ public sealed interface Statement
             @Nullable Derived derived,
             @Nullable List<Flavour> flavours,
             List<Integer> absentInputs,
-            long backfillMs)
+            long backfillMs,
+            List<AlarmLabel> labels)
             implements Statement {
-        public CreateQuery backfilling(long ms) {
-            return with(columnNames, derived, ms);
+        public CreateQuery withOptions(long newBackfillMs, List<AlarmLabel> newLabels) {
+            return with(columnNames, derived, newBackfillMs, newLabels);
         }
 
         /** For one whose subqueries are running already. */
@@ -81,14 +84,16 @@ public sealed interface Statement
                     : with(
                             columnNames,
                             new Derived(derived.derivation, List.of(), derived.ownTime, derived.traits),
-                            backfillMs);
+                            backfillMs,
+                            labels);
         }
 
         public CreateQuery withColumnNames(List<String> names) {
-            return with(names, derived, backfillMs);
+            return with(names, derived, backfillMs, labels);
         }
 
-        private CreateQuery with(List<String> names, @Nullable Derived newDerived, long ms) {
+        private CreateQuery with(
+                List<String> names, @Nullable Derived newDerived, long ms, List<AlarmLabel> newLabels) {
             return new CreateQuery(
                     name,
                     line,
@@ -103,7 +108,8 @@ public sealed interface Statement
                     newDerived,
                     flavours,
                     absentInputs,
-                    ms);
+                    ms,
+                    newLabels);
         }
 
         public StoredPlan stored() {

@@ -3,7 +3,10 @@ package dev.millrace.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.millrace.sql.plan.AlarmLabel;
+import dev.millrace.sql.plan.LabelledPlan;
 import dev.millrace.sql.plan.SinkTarget;
+import dev.millrace.sql.plan.StoredPlan;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -11,6 +14,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each statement has the secret {@code sesame}, which no error may quote. */
 final class SinkSqlTest {
+    private static final String ALARM =
+            "CREATE STREAM s (m INT); CREATE ALARM a WITH (labels = %s) ON s PER m RAISE WHEN m > 0";
+
     @ParameterizedTest(name = "{0}")
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             url = 'http://h/?sesame', format = 'json'                                   | needs connector = 'http'
@@ -44,6 +50,58 @@ final class SinkSqlTest {
                     .hasMessageContainingAll("line 1, column", message)
                     .hasMessageNotContaining("sesame");
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            QUERIES LIKE 'a%' | only alarms can share a sink
+            "ALARMS" LIKE 'a' | only alarms can share a sink
+            ALARMS LIKE ''    | an empty pattern
+            ALARMS LIKE a     | ALARMS LIKE 'pattern'
+            ALARMS 'a%'       | ALARMS LIKE 'pattern'
+            ALARMS LIKE 'LONG' | 256 characters
+            """)
+    void aBadPatternIsNamed(String followed, String message) {
+        assertThatThrownBy(() -> compile("CREATE SINK k FROM " + followed.replace("LONG", "%".repeat(257))
+                        + " WITH (USUAL, url = 'http://h')"))
+                .hasMessageContainingAll("line 1, column", message);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            'page'              | 'page' is not a name and a value
+            'a=1,'              | '' is not a name and a value
+            'a= '               | 'a=' is not a name and a value
+            '=1'                | '=1' is not a name and a value
+            'a-b=1'             | has the name 'a-b'
+            '1a=1'              | has the name '1a'
+            '__name__=1'        | has the name '__name__'
+            'a=1, a=2'          | has 'a' twice
+            'alertname=x'       | from the alarm's name
+            'm=x'               | from the alarm's key
+            'm_is_empty=x'      | from the alarm's key
+            'a=LONG'            | 1024 characters
+            INTERVAL '1' SECOND | takes text
+            """)
+    void soAreBadLabels(String labels, String message) {
+        assertThatThrownBy(() -> compile(ALARM.formatted(labels.replace("LONG", "x".repeat(1023)))))
+                .hasMessageContainingAll("line 1, column", message);
+    }
+
+    @Test
+    void labelsAreStoredAfterThePlanWhichIsTheSameWithoutThem() {
+        Statement.CreateQuery alarm = (Statement.CreateQuery)
+                compile(ALARM.formatted("' team = a=b c,At=1'")).get(1);
+        byte[] stored = new LabelledPlan(alarm.stored(), alarm.labels()).encode();
+        assertThat(LabelledPlan.decode(LabelledPlan.decode(stored).bare().encode())
+                        .labels())
+                .containsExactly(new AlarmLabel("At", "1"), new AlarmLabel("team", "a=b c"));
+        assertThat(StoredPlan.decode(stored)).isEqualTo(alarm.stored());
+        assertThat(new LabelledPlan(alarm.stored(), List.of()).encode())
+                .isEqualTo(alarm.stored().encode());
+        assertThatThrownBy(() ->
+                        compile("CREATE STREAM s (m INT); CREATE QUERY q WITH (labels = 'a=1') AS SELECT m FROM s"))
+                .hasMessageContaining("unknown option 'labels'");
     }
 
     @Test

@@ -59,7 +59,12 @@ public final class RaisedAlarms {
 
     /** For a sink or a request with orders, which has only a few under way. No crowd of users keeps it out. With no lookup, it gives all that is raised. */
     public void readForCluster(String name, @Nullable Lookup lookup, CompletableFuture<List<ResultLine>> reply) {
-        begin(List.of(name), lookup, null, reply::complete, reply::completeExceptionally);
+        readForCluster(List.of(name), lookup, reply);
+    }
+
+    /** The same, with a line for each of one or more names. */
+    public void readForCluster(List<String> names, @Nullable Lookup lookup, CompletableFuture<List<ResultLine>> reply) {
+        begin(names, lookup, null, reply::complete, reply::completeExceptionally);
     }
 
     /** As {@link Delivery#subscribe}, where a cursor may ask to begin with what is raised. */

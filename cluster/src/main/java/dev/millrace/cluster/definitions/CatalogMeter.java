@@ -120,7 +120,7 @@ final class CatalogMeter implements Ticks.Listener {
 
     @Override
     public void onViewReplaced() {
-        definedBytes = view.catalog().bytes();
+        definedBytes = view.catalog().bytes() + view.sinks().bytes();
         // On a voter, the share's other holder has the texts.
         long bytes = definedBytes + memory.usedBytes() - held.bytes();
         arrivedBytes = Math.min(reservedBytes, arrivedBytes + Math.max(0, bytes - lastSeenBytes));

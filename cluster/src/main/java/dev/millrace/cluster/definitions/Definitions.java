@@ -11,6 +11,7 @@ import dev.millrace.records.Name;
 import dev.millrace.records.Schema;
 import dev.millrace.sql.Statement;
 import dev.millrace.sql.plan.Cadence;
+import dev.millrace.sql.plan.LabelledPlan;
 import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.sql.plan.Timing;
 import java.util.ArrayList;
@@ -140,7 +141,7 @@ final class Definitions {
                 checksumOf(query.schema()),
                 Lane.of(plan),
                 Engine.partitionOf(plan, ClusterView.PARTITIONS),
-                query.stored().encode(),
+                new LabelledPlan(query.stored(), query.labels()).encode(),
                 query.columnNames(),
                 Cadence.of(plan).sizeMs(),
                 Timing.of(plan).watermark() != null,

@@ -100,6 +100,7 @@ final class Difference {
             if (statement instanceof Statement.CreateSink create
                     && live != null
                     && live.sendsTheSameAs(create)
+                    && !live.followsMany()
                     && !queries.suitsSink(live.query(), live.givesAlerts())) {
                 throw rule.refusal(
                         ErrorCode.BAD_SQL,

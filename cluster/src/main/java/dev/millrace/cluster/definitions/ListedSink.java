@@ -9,6 +9,7 @@ import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Sink;
 import dev.millrace.cluster.view.Sinks;
 import dev.millrace.records.Name;
+import dev.millrace.sql.plan.AlarmPattern;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +40,10 @@ record ListedSink(
         for (ListedSink each : sinks) {
             listing.add(
                     each.name().written(),
-                    each.sink.query().written(),
+                    each.sink
+                            .pattern()
+                            .map(AlarmPattern::sql)
+                            .orElse(each.sink.query().written()),
                     each.sink.target().format().word(),
                     each.sink.target().address(),
                     each.state.word(),
@@ -57,7 +61,8 @@ record ListedSink(
 
     /** Those that create it again. */
     List<String> statements() {
-        String create = "CREATE SINK " + name().sql() + " FROM " + sink.query().sql() + " WITH (" + sink.target() + ")";
+        String from = sink.pattern().map(AlarmPattern::sql).orElse(sink.query().sql());
+        String create = "CREATE SINK " + name().sql() + " FROM " + from + " WITH (" + sink.target() + ")";
         return sink.paused() ? List.of(create, "ALTER SINK " + name().sql() + " PAUSE") : List.of(create);
     }
 }

@@ -6,12 +6,12 @@ import static dev.millrace.records.ColumnType.TIMESTAMP;
 import static dev.millrace.records.ColumnType.VARCHAR;
 
 import dev.millrace.cluster.view.Listing;
+import dev.millrace.cluster.view.NamePattern;
 import dev.millrace.cluster.view.Owners;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.RegisteredQuery;
-import dev.millrace.engine.expression.Like;
 import dev.millrace.engine.expression.TextOrder;
 import dev.millrace.records.Column;
 import dev.millrace.records.ColumnType;
@@ -179,12 +179,11 @@ final class Listings {
         return listing.build();
     }
 
-    /** The pattern ignores case, as most names do. */
     private static <T> List<T> chosen(Collection<T> all, Function<T, Name> nameOf, Inquiry.Show show) {
-        String pattern = show.pattern().toLowerCase(Locale.ROOT);
+        NamePattern pattern = new NamePattern(show.pattern());
         return all.stream()
+                .filter(each -> pattern.matches(nameOf.apply(each)))
                 .map(each -> Map.entry(nameOf.apply(each).written().toLowerCase(Locale.ROOT), each))
-                .filter(named -> Like.matches(named.getKey(), pattern, '\\'))
                 .sorted(Map.Entry.comparingByKey(TextOrder::compare))
                 .limit(show.limit())
                 .map(Map.Entry::getValue)

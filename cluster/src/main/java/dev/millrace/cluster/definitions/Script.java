@@ -147,7 +147,7 @@ final class Script {
     /** One whose query is gone could not be created again. */
     private void add(ListedSink listed) {
         QueryInfo query = queriesByKey.get(listed.sink().query().key());
-        if (query != null && listed.sink().canFollow(query)) {
+        if (listed.sink().followsMany() || (query != null && listed.sink().canFollow(query))) {
             listed.statements()
                     .forEach(text -> lines.add(new Line(new Inquiry.Subject(Inquiry.Kind.SINK, listed.name()), text)));
         }

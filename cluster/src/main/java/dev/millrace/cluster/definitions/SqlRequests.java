@@ -30,6 +30,7 @@ import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.Inquiry;
 import dev.millrace.sql.SqlCompiler;
 import dev.millrace.sql.Statement;
+import dev.millrace.sql.plan.AlarmPattern;
 import dev.millrace.sql.plan.Notices;
 import dev.millrace.sql.plan.SinkTarget;
 import dev.millrace.sql.syntax.RuleSet;
@@ -172,8 +173,8 @@ public final class SqlRequests {
                     .anyMatch(each -> each instanceof Statement.CreateSink || each instanceof Statement.OrderSink)) {
                 request.caller().require(Role.ADMIN);
                 statements.forEach(each -> checkHiddenPath(each, known));
-                statements.forEach(each -> checkMinFiring(each, known));
             }
+            statements.forEach(each -> checkNinthEdition(each, known));
         } catch (MillraceException error) {
             if (request.number() != null && known.wasRead() && request.caller().has(Role.DEFINE)) {
                 return () -> refuseForGood(request, error, viewIsFresh);
@@ -246,15 +247,28 @@ public final class SqlRequests {
         }
     }
 
-    /** A node of the eighth edition would take it for a part of the address. */
-    private static void checkMinFiring(Statement statement, Known known) {
-        if (statement instanceof Statement.CreateSink create
-                && create.target().minFiringMs() != SinkTarget.DEFAULT_MIN_FIRING_MS
-                && known.lacks(Edition.NINTH)) {
+    private static void checkNinthEdition(Statement statement, Known known) {
+        String feature = newInNinthEdition(statement);
+        if (feature != null && known.lacks(Edition.NINTH)) {
             throw new MillraceException(
                     ErrorCode.BAD_SQL,
-                    "line " + create.line() + ": min_firing needs 'millrace upgrade finalize' first");
+                    "line " + statement.line() + ": " + feature + " needs 'millrace upgrade finalize' first");
         }
+    }
+
+    /** What it has that a node of the eighth edition would misread, if anything. */
+    private static @Nullable String newInNinthEdition(Statement statement) {
+        if (statement instanceof Statement.Guarded guarded) {
+            return newInNinthEdition(guarded.statement());
+        } else if (statement instanceof Statement.CreateSink create) {
+            return AlarmPattern.in(create.query()).isPresent()
+                    ? "a sink of many alarms"
+                    : create.target().minFiringMs() != SinkTarget.DEFAULT_MIN_FIRING_MS ? "min_firing" : null;
+        }
+        return statement instanceof Statement.CreateQuery query
+                        && !query.labels().isEmpty()
+                ? "the option labels"
+                : null;
     }
 
     private WorkQueue queueOf(Request request) {

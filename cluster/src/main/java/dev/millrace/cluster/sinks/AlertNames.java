@@ -5,32 +5,34 @@ import dev.millrace.cluster.delivery.AlarmRow;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.records.ResultValues;
 import dev.millrace.records.wire.ByteReader;
+import dev.millrace.sql.plan.AlarmLabel;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.regex.Pattern;
 
-/** An alarm's rows in Alertmanager's terms. Its name and key are the labels, and the rest annotations. It never changes. */
+/** An alarm's rows in Alertmanager's terms. Its name, key and labels are the labels, and the rest annotations. It never changes. */
 final class AlertNames {
-    static final String ALERT_NAME = "alertname";
+    static final String ALERT_NAME = AlarmLabel.ALERT_NAME;
     static final String GAP = "gap";
-
-    private static final Pattern UNFIT_IN_A_NAME = Pattern.compile("[^A-Za-z0-9_]|^(?=[0-9])");
 
     final int keyCount;
     private final String alarm;
+    private final List<AlarmLabel> given;
     /** For each column, a name that Alertmanager takes. Then, for each key, that of the label which says that it is empty. */
     private final List<String> names = new ArrayList<>();
 
-    AlertNames(QueryInfo query) {
+    AlertNames(QueryInfo query, List<AlarmLabel> given) {
+        this.given = given;
         alarm = query.name().written();
         keyCount = AlarmRow.keyCountOf(query);
         Set<String> taken = new HashSet<>(List.of(ALERT_NAME, GAP));
         query.columnNames().forEach(column -> names.add(unusedName(column, taken)));
-        query.columnNames().subList(0, keyCount).forEach(key -> names.add(unusedName(key + "_is_empty", taken)));
+        query.columnNames()
+                .subList(0, keyCount)
+                .forEach(key -> names.add(unusedName(key + AlarmLabel.IS_EMPTY, taken)));
     }
 
     /** Reads a row's key. */
@@ -45,6 +47,7 @@ final class AlertNames {
                 labels.put(names.get(column), spell(value));
             }
         }
+        given.forEach(label -> labels.putIfAbsent(label.name(), label.value()));
         return labels;
     }
 
@@ -64,7 +67,7 @@ final class AlertNames {
     }
 
     private static String unusedName(String column, Set<String> taken) {
-        String name = UNFIT_IN_A_NAME.matcher(column).replaceAll("_");
+        String name = AlarmLabel.fitName(column);
         while (!taken.add(name)) {
             name += "_";
         }

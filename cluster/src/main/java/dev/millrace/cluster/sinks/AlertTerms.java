@@ -2,6 +2,8 @@ package dev.millrace.cluster.sinks;
 
 import dev.millrace.cluster.view.Sink;
 import dev.millrace.cluster.view.SinkNotes;
+import dev.millrace.sql.plan.AlarmLabel;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -9,8 +11,9 @@ import org.jspecify.annotations.Nullable;
  * What, beside its time, decides how a sink writes an alert.
  *
  * @param minFiringMs a raise fires for so long after Alertmanager has taken it, however soon its key clears
+ * @param labels those of its alarm
  */
-record AlertTerms(Seal seal, long minFiringMs) {
+record AlertTerms(Seal seal, long minFiringMs, List<AlarmLabel> labels) {
     /** Alertmanager's own default for an alert that it does not hear of again. */
     static final long LEAST_LEASE_MS = 300_000;
 

@@ -8,9 +8,12 @@ import dev.millrace.records.Name;
 import dev.millrace.records.Notice;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.Bytes;
+import dev.millrace.sql.plan.AlarmLabel;
+import dev.millrace.sql.plan.AlarmPattern;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -19,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** An array of alerts for Alertmanager's {@code POST /api/v2/alerts}. */
 final class AlertsBody extends Body {
+    static final String READINGS_LOST = "readings were lost or held up";
 
     /** An alert whose end is still to come by Alertmanager's clock is firing, and keeps the later end that it had. */
     private static final long CLOCKS_APART_MS = 30_000;
@@ -26,6 +30,7 @@ final class AlertsBody extends Body {
     private final long time;
     private final Seal seal;
     private final long leaseMs;
+    private final List<AlarmLabel> given;
     private @Nullable AlertNames names;
     private long namedQueryId;
     private boolean gap;
@@ -34,6 +39,7 @@ final class AlertsBody extends Body {
         this.time = time;
         seal = terms.seal();
         leaseMs = terms.leaseMs();
+        given = terms.labels();
     }
 
     @Override
@@ -44,7 +50,7 @@ final class AlertsBody extends Body {
     void beginRows(QueryInfo query, boolean areMarked) {
         gap = areMarked;
         if (names == null || namedQueryId != query.id()) {
-            names = new AlertNames(query);
+            names = new AlertNames(query, given);
             namedQueryId = query.id();
         }
     }
@@ -90,8 +96,7 @@ final class AlertsBody extends Body {
     @Override
     Optional<String> asideOf(ResultLine line, Name query) {
         if (line instanceof ResultLine.Lost lost) {
-            return Optional.of(
-                    noticeOf(query, "lost", "readings were lost or held up" + between(lost.from(), lost.to())));
+            return Optional.of(noticeOf(query, "lost", READINGS_LOST + between(lost.from(), lost.to())));
         } else if (line instanceof ResultLine.Stopped stopped) {
             return Optional.of(noticeOfStop(query, stopped.message()));
         } else if (line instanceof ResultLine.QueryNotice own) {
@@ -110,14 +115,23 @@ final class AlertsBody extends Body {
                 notice.reason() + between(notice.from(), notice.to()) + notice.beyondSpan());
     }
 
-    static String noticeOfStop(Name query, String message) {
+    /** For some of the alarms of a sink that has many. */
+    void addNoticeOfMany(AlarmPattern pattern, Notice notice, String reason, String alarms) {
+        addAside(noticeOf(
+                Name.unquoted(pattern.text()),
+                notice.cause().word(),
+                reason + between(alarms, notice.from(), notice.to()) + notice.beyondSpan()));
+    }
+
+    String noticeOfStop(Name query, String message) {
         return noticeOf(query, "stopped", "the alarm has stopped: " + message);
     }
 
     /** It has no dates, so it fires from when it arrives, however long its post has been tried. */
-    private static String noticeOf(Name query, String cause, String summary) {
+    private String noticeOf(Name query, String cause, String summary) {
         Map<String, String> labels = new TreeMap<>(
                 Map.of(AlertNames.ALERT_NAME, "MillraceNotice", "alarm", query.written(), "cause", cause));
+        given.forEach(label -> labels.putIfAbsent(label.name(), label.value()));
         return textOf(out -> {
             out.writeStartObject();
             writeTexts("labels", labels, out);
@@ -168,7 +182,11 @@ final class AlertsBody extends Body {
     }
 
     private static String between(long from, long to) {
-        return ", so the alarm may have missed a change between " + dateOf(from) + " and " + dateOf(to);
+        return between("the alarm", from, to);
+    }
+
+    private static String between(String alarms, long from, long to) {
+        return ", so " + alarms + " may have missed a change between " + dateOf(from) + " and " + dateOf(to);
     }
 
     private static String dateOf(long time) {

@@ -4,7 +4,6 @@ import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.delivery.ResultsLost;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Lives;
-import dev.millrace.cluster.view.Outcome;
 import dev.millrace.cluster.view.Parcel;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.Sink;
@@ -29,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * Runs one sink from where the view has it, with one step under way at a time: a cut, a move in the log, or a post. At any trouble it closes,
  * and a new attempt begins from the view, here or on another node.
  */
-final class Attempt implements Poster.Owner {
+final class Attempt implements SinkRun, Poster.Owner {
     /** With nothing to send, the position is saved so often, which keeps it within the retention. */
     private static final long SAVE_EVERY_MS = 10_000;
 
@@ -43,7 +42,8 @@ final class Attempt implements Poster.Owner {
 
     private final AlertTerms terms;
     private final Tenure tenure;
-    private final Poster poster;
+    private final Berth berth;
+    private final Berth.Sender poster;
     private final SinkFeed feed = new SinkFeed(this::proceed);
     private final ParcelCutter cutter;
     private final @Nullable Paging paging;
@@ -73,6 +73,7 @@ final class Attempt implements Poster.Owner {
         this.tenure = tenure;
         this.context = context;
         view = context.view();
+        berth = context.berth();
         this.sink = sink;
         movedAt = sink.progress().movedAt();
         position = sink.position().isOver()
@@ -80,9 +81,9 @@ final class Attempt implements Poster.Owner {
                 : sink.position();
         earlier = sink.progress().parcel();
         terms = context.termsOf(sink);
-        notes = terms.holdingAnew(view.sinks().notesOf(sink.name()), sink.failure(), view.time());
+        notes = terms.holdingAnew(berth.notesOf(sink), sink.failure(), view.time());
         notes = sink.position().isOver() ? notes.withRefresh(null) : notes;
-        poster = new Poster(context, sink, tenure, this);
+        poster = berth.newSender(context, sink, tenure, this);
         cutter = new ParcelCutter(sink, terms, position, notes.told(), earlier, context.memory());
         paging =
                 sink.givesAlerts() && (earlier == null || (earlier.windows() > 0 && sink.shelvedAt() >= earlier.time()))
@@ -90,7 +91,8 @@ final class Attempt implements Poster.Owner {
                         : null;
     }
 
-    void start() {
+    @Override
+    public void start() {
         contain(this::begin);
     }
 
@@ -109,7 +111,7 @@ final class Attempt implements Poster.Owner {
             // Its alerts would lapse too soon, so it is cut again with new dates.
             move(null, this::close);
         } else if (position.isOver()) {
-            LateLosses.nextFor(sink, view).ifPresentOrElse(this::tellAfterEnd, this::close);
+            LateLosses.nextFor(sink, notes.told(), view).ifPresentOrElse(this::tellAfterEnd, this::close);
         } else if (forgotten != null) {
             tellOfLoss(forgotten.from(), forgotten.to(), position);
         } else if (life().isEmpty()) {
@@ -120,8 +122,8 @@ final class Attempt implements Poster.Owner {
         }
     }
 
-    /** Whether it may go on, now that the view has this of its sink. */
-    boolean isStillFor(@Nullable Sink now) {
+    @Override
+    public boolean isStillFor(@Nullable Sink now) {
         return !closed
                 && now != null
                 && !now.paused()
@@ -132,7 +134,8 @@ final class Attempt implements Poster.Owner {
                 && (isMoving || now.progress().movedAt() == movedAt);
     }
 
-    void followRunners(String address, Runners runners) {
+    @Override
+    public void followRunners(String address, Runners runners) {
         isLeaving = runners.awaitsHandOver(sink);
         if (!runners.of(sink).equals(address)) {
             tenure.hasNewDoubt = true;
@@ -150,14 +153,41 @@ final class Attempt implements Poster.Owner {
         hold(0);
     }
 
-    /** Begins the next step, if one is due. */
-    void proceed() {
+    @Override
+    public void proceed() {
         contain(this::step);
     }
 
+    /** Where it is, if it has sent all that it has heard of, and no refresh is due. */
+    @Nullable
+    SinkPosition idlePosition() {
+        boolean isIdle = !busy
+                && !owesMove
+                && !cutterHasLines
+                && earlier == null
+                && unchecked == null
+                && cutter.hasHeardProgress()
+                && cutter.restingPosition() != null
+                && (paging == null || paging.isIdle(position));
+        return isIdle ? position : null;
+    }
+
+    /** Has the log record the {@link #idlePosition}. */
+    void save() {
+        move(null, this::proceed);
+    }
+
+    /** Closes it while it is idle, and leaves the next attempt what it knows. */
+    void rest() {
+        if (paging != null) {
+            paging.rest(position, movedAt);
+        }
+        close();
+    }
+
     private void step() {
-        Sink now = view.sinks().get(sink.name());
-        if (busy || now == null || !isStillFor(now)) {
+        Sink now = busy ? null : berth.current(sink);
+        if (now == null || !isStillFor(now)) {
             return;
         } else if (position.isOver() && unchecked == null) {
             move(null, this::close);
@@ -449,12 +479,11 @@ final class Attempt implements Poster.Owner {
         Submission.MoveSink move =
                 new Submission.MoveSink(sink.name(), movedAt, context.lastOrderFor(sink), position, next);
         boolean keepsNotes = view.follows(Edition.EIGHTH);
-        boolean hasNews = keepsNotes && !notes.equals(view.sinks().notesOf(sink.name()));
         long askedAtMs = context.clock().steadyMs();
-        context.ticks().submit(hasNews ? new Submission.MoveNotedSink(move, notes) : move, outcome -> {
-            Sink now = view.sinks().get(sink.name());
+        berth.move(move, notes, isMade -> {
+            Sink now = berth.current(sink);
             isMoving = false;
-            if (outcome instanceof Outcome.Done
+            if (isMade
                     && now != null
                     && now.position().equals(position)
                     && Objects.equals(now.progress().parcel(), next)) {
@@ -503,7 +532,7 @@ final class Attempt implements Poster.Owner {
 
     @Override
     public void ifStillOn(Runnable step) {
-        if (isStillFor(view.sinks().get(sink.name()))) {
+        if (isStillFor(berth.current(sink))) {
             contain(step);
         } else {
             close();
@@ -535,6 +564,6 @@ final class Attempt implements Poster.Owner {
     private void fail(String cause) {
         busy = true;
         feed.close();
-        context.ticks().submit(new Submission.FailSink(sink.name(), movedAt, sink.turn(), cause), outcome -> close());
+        berth.fail(new Submission.FailSink(sink.name(), movedAt, sink.turn(), cause), this::close);
     }
 }

@@ -5,6 +5,7 @@ import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.records.Name;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.Bytes;
+import dev.millrace.sql.plan.AlarmLabel;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,9 +19,9 @@ import java.util.stream.Stream;
  * alarm starts afresh or its results are lost. One that finds no room here is left to lapse then. Only the sinks' queue uses it, but for {@link #heldBytes}.
  */
 final class Firing {
-    private record Labels(String alarm, List<String> keyColumns) {}
+    private record Labels(String alarm, List<String> keyColumns, List<AlarmLabel> given) {}
 
-    /** Those whose labels have the same names. */
+    /** Those whose labels differ only in the values of their keys. */
     final class Alerts {
         final QueryInfo alarm;
         private final AlertNames names;
@@ -28,9 +29,9 @@ final class Firing {
         /** By the post that is under way. */
         private final Set<Bytes> resolving = new HashSet<>();
 
-        private Alerts(QueryInfo alarm) {
+        private Alerts(QueryInfo alarm, List<AlarmLabel> given) {
             this.alarm = alarm;
-            names = new AlertNames(alarm);
+            names = new AlertNames(alarm, given);
         }
 
         Map<String, String> labelsOf(Bytes key) {
@@ -65,19 +66,20 @@ final class Firing {
         this.memory = memory;
     }
 
-    Alerts of(QueryInfo alarm) {
-        return byLabels.computeIfAbsent(labelsOf(alarm), labels -> new Alerts(alarm));
+    Alerts of(QueryInfo alarm, AlertTerms terms) {
+        return byLabels.computeIfAbsent(labelsOf(alarm, terms), labels -> new Alerts(alarm, terms.labels()));
     }
 
-    /** Some that an earlier alarm of the name has left, and that this one could not fire. */
-    Optional<Alerts> foreignTo(QueryInfo alarm) {
+    /** Some that an earlier alarm of the name has left, or this one under other labels, and that it could not fire now. */
+    Optional<Alerts> foreignTo(QueryInfo alarm, AlertTerms terms) {
         // Another sink may have taken over the alarm that this one followed before.
         byLabels.values()
                 .removeIf(
                         alerts -> !alerts.alarm.name().key().equals(alarm.name().key()));
-        return byLabels.values().stream()
-                .filter(alerts ->
-                        !alerts.keys.isEmpty() && !labelsOf(alerts.alarm).equals(labelsOf(alarm)))
+        return byLabels.entrySet().stream()
+                .filter(some ->
+                        !some.getValue().keys.isEmpty() && !some.getKey().equals(labelsOf(alarm, terms)))
+                .map(Map.Entry::getValue)
                 .findFirst();
     }
 
@@ -106,7 +108,8 @@ final class Firing {
         return heldBytes;
     }
 
-    private static Labels labelsOf(QueryInfo alarm) {
-        return new Labels(alarm.name().written(), alarm.columnNames().subList(0, AlarmRow.keyCountOf(alarm)));
+    private static Labels labelsOf(QueryInfo alarm, AlertTerms terms) {
+        return new Labels(
+                alarm.name().written(), alarm.columnNames().subList(0, AlarmRow.keyCountOf(alarm)), terms.labels());
     }
 }

@@ -20,9 +20,8 @@ final class LateLosses {
     private LateLosses() {}
 
     /** The first stretch that such a sink's queries lacked at their ends, and that its receiver has not been told of. */
-    static Optional<ResultLine.StreamNotice> nextFor(Sink sink, ClusterView view) {
+    static Optional<ResultLine.StreamNotice> nextFor(Sink sink, ToldStretches told, ClusterView view) {
         Catalog catalog = view.catalog();
-        ToldStretches told = view.sinks().notesOf(sink.name()).told();
         SourceReaders readers = new SourceReaders(view, new PlanFacts());
         for (QueryInfo life : catalog.rememberedLives(sink.query())) {
             long end = catalog.worksUntil(life);

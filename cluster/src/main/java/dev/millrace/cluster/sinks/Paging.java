@@ -50,10 +50,12 @@ final class Paging {
         this.tenure = tenure;
         this.onRead = onRead;
         terms = context.termsOf(sink);
-        held = new HeldKeys(context.memory());
-        if (terms.oldestHold(notes, context.view().time()).isPresent()) {
+        HeldKeys left = tenure.takeHeldKeys(sink.progress().movedAt());
+        held = left != null ? left : new HeldKeys(context.memory());
+        if (left == null && terms.oldestHold(notes, context.view().time()).isPresent()) {
             held.holdAll();
         }
+        strays = tenure.takeStrays();
         watch = new ShelfWatch(context, sink.createdAt(), onRead, failure -> error = failure);
         context.queue().post(() -> tenure.firing.settle(false));
     }
@@ -77,7 +79,14 @@ final class Paging {
     /** It then asks Alertmanager what fires. Nothing waits for the answer, but any strays in it call for another refresh. */
     void onRefreshed(Refresh done) {
         long now = context.view().time();
-        Strays found = now >= listAgainAt && strays == null ? done.newStrays(shelves(), now, context.memory()) : null;
+        Shelves known = shelves();
+        boolean asks = context.berth().asksReceiver();
+        Strays found =
+                asks && now >= listAgainAt && strays == null ? done.newStrays(known, now, context.memory()) : null;
+        if (!asks) {
+            context.queue()
+                    .post(() -> tenure.dueSeals = done.sealsDue(known, now).toArray());
+        }
         if (found != null) {
             listAgainAt = Long.MAX_VALUE;
             listingBytes = done.heldBytes();
@@ -95,23 +104,23 @@ final class Paging {
         }
         refresh = null;
         held = done.held();
-        tenure.refreshedUrl = sink.target().address();
+        tenure.onRefreshed(sink.target(), terms);
+        tenure.isQuiet = done.foundNothing();
     }
 
     /** A restart may be too quick to fail any post. Nothing waits for the answer. */
     void askWhenReceiverStarted() {
-        ReceiverStart start = new ReceiverStart();
-        context.loop()
-                .whenDone(
-                        context.receivers().readStatus(sink.target(), start::read),
-                        (read, never) -> context.loop().execute(() -> {
-                            tenure.receiverStartedAt = Math.max(tenure.receiverStartedAt, start.startedAt());
-                            onRead.run();
-                        }));
+        if (context.berth().asksReceiver()) {
+            ReceiverStart.ask(context, sink.target(), time -> {
+                tenure.receiverStartedAt = Math.max(tenure.receiverStartedAt, time);
+                onRead.run();
+            });
+        }
     }
 
     void onReceived() {
         raises.clear();
+        tenure.isQuiet = false;
         context.queue().post(() -> tenure.firing.settle(true));
     }
 
@@ -119,6 +128,21 @@ final class Paging {
         if (refresh != null) {
             refresh.close();
         }
+    }
+
+    /** Whether it knows of every order, and no refresh is due or under way. */
+    boolean isIdle(SinkPosition position) {
+        return refresh == null
+                && strays == null
+                && watch.knowsOrderAt(lastOrderAt())
+                && !owesRefresh(position.refreshedAt());
+    }
+
+    /** Leaves the tenure what an attempt from this move would otherwise need a refresh to find. */
+    void rest(SinkPosition position, long movedAt) {
+        tenure.leaveHeldKeys(held, movedAt);
+        tenure.nextShelfEndsAt =
+                Objects.requireNonNullElse(shelves().ends().higher(position.refreshedAt()), Long.MAX_VALUE);
     }
 
     long heldBytes() {
@@ -145,7 +169,7 @@ final class Paging {
         return watch.knownOrderAt() > refreshedAt
                 || now - refreshedAt >= Refresh.EVERY_MS
                 || shelves().anyEndsIn(refreshedAt, watch.knownThrough(lastOrderAt(), now))
-                || !List.of("", sink.target().address()).contains(tenure.refreshedUrl);
+                || tenure.hasRefreshedOtherwise(sink.target(), terms);
     }
 
     /** Begins a read of the shelves, if one is due. */
@@ -183,7 +207,7 @@ final class Paging {
             if (!row.raises() && known.until(row.key()) <= now && holding.holds(row.key())) {
                 return true;
             }
-            Firing.Alerts alerts = tenure.firing.of(query);
+            Firing.Alerts alerts = tenure.firing.of(query, terms);
             boolean leavesOut = withholds
                     ? row.raises()
                     : known.until(row.key()) > now && (row.raises() || !(mayBeFiring || alerts.contains(row.key())));
@@ -246,9 +270,9 @@ final class Paging {
             strays = null;
         }
         refresh = begun;
-        context.alarms()
-                .readForCluster(
-                        sink.query().key(),
+        context.berth()
+                .read(
+                        sink.query(),
                         null,
                         context.replyTo(
                                 lines -> {
@@ -282,9 +306,15 @@ final class Paging {
     private boolean withholdsRaises(SinkPosition position) {
         boolean predatesSink = position.refreshedAt() == 0 && position.life() < sink.createdAt();
         return shelves().areGone()
-                && (predatesSink
+                && ((predatesSink && mayHaveHadShelves(position))
                         || position.hadShelves()
                         || lastOrderAt() > Math.max(position.life(), position.refreshedAt()));
+    }
+
+    private boolean mayHaveHadShelves(SinkPosition position) {
+        return context.view().catalog().lives(sink.query()).stream()
+                .filter(life -> life.startsAt() == position.life())
+                .allMatch(context.view().sinks()::mayHaveShelves);
     }
 
     /** A refresh waits for memory, but not until its alerts lapse. */

@@ -13,6 +13,7 @@ final class PostRoom {
     private static final int ASSURED_POSTS_IN_A_PIECE = 32;
 
     private final MemoryAccount.Share.Holding charged;
+    private final MemoryAccount.Share catalog;
     private final long limitBytes;
     private final long assuredBytes;
     /** The keys that sinks have fired. They may stay for good, so they have a part of their own, and hold up no post. */
@@ -23,6 +24,7 @@ final class PostRoom {
 
     PostRoom(MemoryAccount memory) {
         MemoryAccount.Share replies = memory.share(MemoryUse.REPLIES);
+        catalog = memory.share(MemoryUse.CATALOG);
         charged = replies.newHolding();
         keys = replies.newHolding();
         limitBytes = replies.limitBytes() / PARTS_IN_SHARE;
@@ -32,6 +34,11 @@ final class PostRoom {
     /** The size at which to cut a post that would usually be so long. */
     long fit(int usualBytes) {
         return Math.max(assuredBytes, isFull ? 0 : Math.min(usualBytes, limitBytes / POSTS_IN_ROOM));
+    }
+
+    /** For what a sink keeps of each alarm that it follows. That grows with the definitions, and must hold up no post. */
+    MemoryAccount.Share.Holding newHoldingForAlarms() {
+        return catalog.newHolding();
     }
 
     long limitBytes() {

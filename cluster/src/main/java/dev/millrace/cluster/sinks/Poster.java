@@ -3,10 +3,11 @@ package dev.millrace.cluster.sinks;
 import dev.millrace.cluster.view.Sink;
 import dev.millrace.records.wire.Bytes;
 import java.nio.charset.StandardCharsets;
-import java.util.Locale;
+import java.util.HexFormat;
 
 /** Sends one attempt's posts. A node that was paused may have lost the sink, so each post needs recent word from the leader. */
-final class Poster {
+final class Poster implements Berth.Sender {
+    private static final HexFormat HEX = HexFormat.of();
     private static final long LEAST_TRUST_MS = 250;
 
     /** A new attempt must read all the raised keys again, so Alertmanager is tried so often before the sink is passed on. */
@@ -44,16 +45,25 @@ final class Poster {
         this.owner = owner;
     }
 
-    /** The view has a tick that was committed after this time of the steady clock. */
-    void onConfirmed(long askedAtMs) {
+    @Override
+    public void onConfirmed(long askedAtMs) {
         long tookMs = context.clock().steadyMs() - askedAtMs;
         trustedUntilMs = askedAtMs + trustMs;
         trustMs = Math.max(LEAST_TRUST_MS, 2 * Math.min(trustMs, tookMs));
     }
 
-    void post(long movedAt, Bytes body, Runnable onReceived) {
-        int name = Bytes.of(sink.name().key().getBytes(StandardCharsets.UTF_8)).checksum();
-        String key = String.format(Locale.ROOT, "%d-%08x-%08x", movedAt, name, body.checksum());
+    /** For the header {@code Idempotency-Key}. */
+    static String keyOf(String sender, long movedAt, Bytes body) {
+        int name = Bytes.of(sender.getBytes(StandardCharsets.UTF_8)).checksum();
+        return movedAt + "-" + HEX.toHexDigits(name) + "-" + HEX.toHexDigits(body.checksum());
+    }
+
+    @Override
+    public void post(long movedAt, Bytes body, Runnable onReceived) {
+        post(keyOf(sink.name().key(), movedAt, body), body, onReceived);
+    }
+
+    void post(String key, Bytes body, Runnable onReceived) {
         post(key, body, sink.givesAlerts() ? TRIES_OF_ALERTS : 1, onReceived);
     }
 
@@ -69,9 +79,9 @@ final class Poster {
                             cutOff -> owner.close());
             return;
         }
-        tenure.isPosting = true;
+        tenure.posts++;
         context.post(sink.target(), key, body, refusal -> {
-            tenure.isPosting = false;
+            tenure.posts--;
             if (refusal.isEmpty()) {
                 owner.ifStillOn(onReceived);
                 return;

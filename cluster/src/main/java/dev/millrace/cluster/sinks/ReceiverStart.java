@@ -4,9 +4,11 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.async.ByteArrayFeeder;
+import dev.millrace.sql.plan.SinkTarget;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.OffsetDateTime;
+import java.util.function.LongConsumer;
 
 /** Finds in Alertmanager's status when it started, by its own clock. Any thread may use it. */
 final class ReceiverStart {
@@ -25,6 +27,15 @@ final class ReceiverStart {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** The step gets {@link #startedAt} on the loop. */
+    static void ask(SinkHost.Context context, SinkTarget target, LongConsumer then) {
+        ReceiverStart start = new ReceiverStart();
+        context.loop()
+                .whenDone(
+                        context.receivers().readStatus(target, start::read),
+                        (read, never) -> context.loop().execute(() -> then.accept(start.startedAt())));
     }
 
     /** Takes the next bytes. It throws if they are not such a status. */

@@ -26,7 +26,7 @@ final class Refresh {
     static final long EVERY_MS = 30_000;
 
     /** A raise may have to wait for one piece. */
-    private static final int PIECE_BYTES = 64 << 10;
+    static final int PIECE_BYTES = 64 << 10;
     /** For a receiver that takes long over each post, once the next refresh is due. No longer than a post of changes, which it must take anyway. */
     private static final int OVERDUE_PIECE_BYTES = ParcelCutter.GATHERED_BYTES;
     /** A sink that is further behind refreshes all the same, or its alerts would lapse. */
@@ -58,6 +58,7 @@ final class Refresh {
     private long @Nullable [] heldAtEnd;
 
     private long readAt = Long.MAX_VALUE;
+    private boolean hasGivenAny;
 
     /**
      * Goes on from a place that any node may have reached.
@@ -104,14 +105,21 @@ final class Refresh {
     /** For reading Alertmanager's list once all has been given. Null if it had no alarm, or could resolve nothing. */
     @Nullable
     Strays newStrays(Shelves shelves, long now, PostRoom memory) {
-        ResultLine.Raised read = raised;
-        long[] held = heldAtEnd;
-        return read == null || held == null
+        return raised == null || heldAtEnd == null
                 ? null
-                : new Strays(
-                        terms.seal(),
-                        () -> LongStream.concat(sealsOf(keysOf(read), shelves, now), LongStream.of(held)),
-                        memory.fit(Integer.MAX_VALUE));
+                : new Strays(terms.seal(), () -> sealsDue(shelves, now), memory.fit(Integer.MAX_VALUE));
+    }
+
+    /** Of the alerts that it knows to be due, once all has been given. Call it off the loop. */
+    LongStream sealsDue(Shelves shelves, long now) {
+        return LongStream.concat(
+                raised == null ? LongStream.empty() : sealsOf(keysOf(raised), shelves, now),
+                heldAtEnd == null ? LongStream.empty() : LongStream.of(heldAtEnd));
+    }
+
+    /** Once all has been given, whether nothing is raised, and nothing was sent meanwhile. */
+    boolean foundNothing() {
+        return (raised == null || raised.keys().rowCount() == 0) && changed.isEmpty() && !hasGivenAny;
     }
 
     /** An alarm that has stopped, or is not yet the sink's, has nothing to send. */
@@ -121,7 +129,7 @@ final class Refresh {
                 && keys.query().startsAt() == life
                 && !keys.query().isDropped()) {
             raised = keys;
-            names = new AlertNames(keys.query());
+            names = new AlertNames(keys.query(), terms.labels());
         }
     }
 
@@ -156,7 +164,7 @@ final class Refresh {
         if (read == null) {
             return Optional.empty();
         }
-        Firing.Alerts alerts = firing.of(read.query());
+        Firing.Alerts alerts = firing.of(read.query(), terms);
         Roll keys = roll != null ? roll : new Roll(read, recent.rows(), mayBeFiring(alerts, shelves), from.nextHash());
         roll = keys;
         long mostBytes = Math.max(PIECE_BYTES, now - from.begunAt() < EVERY_MS ? 0 : memory.fit(OVERDUE_PIECE_BYTES));
@@ -172,7 +180,7 @@ final class Refresh {
             keys.next().forEach(entry -> add(entry, shelves.until(entry.key()), mayResolve, alerts, body));
         }
         if (!recent.held.holdsAll()) {
-            firing.foreignTo(read.query())
+            firing.foreignTo(read.query(), terms)
                     .ifPresent(left -> left.keys()
                             .takeWhile(key -> body.length() < mostBytes)
                             .forEach(key -> {
@@ -188,6 +196,7 @@ final class Refresh {
                     : sealsOf(recent.held.stream(), shelves, now).toArray();
             return Optional.empty();
         }
+        hasGivenAny = true;
         return Optional.of(new Piece(body.finish(), new RefreshPlace(from.begunAt(), keys.nextHash())));
     }
 

@@ -2,6 +2,7 @@ package dev.millrace.cluster.sinks;
 
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import dev.millrace.records.Name;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.TreeMap;
@@ -26,8 +27,16 @@ record Seal(long clusterId, String alarmKey, long since) {
         return "millrace://" + HexFormat.of().toHexDigits(seal);
     }
 
-    /** For Alertmanager. It matches the name in any case, and needs no escapes, whose rules differ between its versions. */
+    Seal forAlarm(Name other) {
+        return new Seal(clusterId, other.key(), since);
+    }
+
     String filter() {
-        return AlertNames.ALERT_NAME + "=~\"(?is)" + alarmKey.replaceAll("[^A-Za-z0-9_]+", ".*") + "\"";
+        return filterOf(alarmKey);
+    }
+
+    /** For Alertmanager. It takes any sign in the name for a wildcard, ignores case, and needs no escapes, whose rules differ between its versions. */
+    static String filterOf(String name) {
+        return AlertNames.ALERT_NAME + "=~\"(?is)" + name.replaceAll("[^A-Za-z0-9_]+", ".*") + "\"";
     }
 }

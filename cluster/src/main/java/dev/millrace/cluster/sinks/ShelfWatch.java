@@ -51,9 +51,9 @@ final class ShelfWatch {
         boolean mayLackEarlierOrder = closed <= sinkCreatedAt && alarm.startsAt() < sinkCreatedAt;
         if (closed > knownBefore && !mayLackEarlierOrder) {
             isReading = true;
-            context.alarms()
-                    .readForCluster(
-                            alarm.name().key(),
+            context.berth()
+                    .read(
+                            alarm.name(),
                             new Lookup.Shelved(),
                             context.replyTo(
                                     lines -> context.queue()

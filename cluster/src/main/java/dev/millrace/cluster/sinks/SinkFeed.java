@@ -46,9 +46,10 @@ final class SinkFeed implements Subscriber {
         Cursor cursor = new Cursor(query.key(), from.after())
                 .withNoticesAfter(from.noticesAfter() == 0 ? null : from.noticesAfter())
                 .withLife(from.life());
-        context.delivery()
+        context.berth()
                 .subscribe(
-                        List.of(cursor),
+                        cursor,
+                        from.logTime(),
                         this,
                         context.replyTo(
                                 this::start, refusal -> deliver(List.of(new ResultLine.Failed(refusal)), () -> {})));

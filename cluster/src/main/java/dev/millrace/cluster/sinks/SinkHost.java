@@ -51,11 +51,19 @@ public final class SinkHost implements Ticks.Listener {
             Consumer<Optional<String>> tally,
             WorkQueue queue,
             PostRoom memory,
-            Supplier<OptionalLong> clusterId) {
+            Supplier<OptionalLong> clusterId,
+            AlarmLabels labels,
+            Berth berth) {
+        Context in(Berth other) {
+            return new Context(
+                    loop, clock, ticks, delivery, alarms, receivers, tally, queue, memory, clusterId, labels, other);
+        }
+
         AlertTerms termsOf(Sink sink) {
             return new AlertTerms(
                     new Seal(clusterId.get().orElseThrow(), sink.query().key(), view().rulesChangedAt(Edition.EIGHTH)),
-                    sink.givesAlerts() && keepsAlertsFiring() ? sink.target().minFiringMs() : 0);
+                    sink.givesAlerts() && keepsAlertsFiring() ? sink.target().minFiringMs() : 0,
+                    labels.of(sink, view().catalog()));
         }
 
         /** Whether a key that is not raised may fire, because its raise is recent or its alarm has stopped. */
@@ -69,8 +77,7 @@ public final class SinkHost implements Ticks.Listener {
 
         /** The time of the last SHELVE of its alarm that the view has, or 0. */
         long lastOrderFor(Sink sink) {
-            return Objects.requireNonNullElse(view().sinks().get(sink.name()), sink)
-                    .shelvedAt();
+            return Objects.requireNonNullElse(berth.current(sink), sink).shelvedAt();
         }
 
         /** Either is called on a later turn of the loop. */
@@ -98,7 +105,7 @@ public final class SinkHost implements Ticks.Listener {
     private final String address;
     private final Context context;
     private final Pulse review;
-    private final Map<String, Attempt> attempts = new TreeMap<>();
+    private final Map<String, SinkRun> attempts = new TreeMap<>();
     private final Map<String, Tenure> tenures = new TreeMap<>();
     private final AtomicLong received = new AtomicLong();
     private final AtomicLong failed = new AtomicLong();
@@ -126,7 +133,9 @@ public final class SinkHost implements Ticks.Listener {
                 refusal -> (refusal.isEmpty() ? received : failed).incrementAndGet(),
                 environment.newCpuQueue(),
                 new PostRoom(environment.memory()),
-                clusterId);
+                clusterId,
+                new AlarmLabels(),
+                new OwnBerth(ticks, delivery, alarms));
         runners = new Runners(ticks.view());
         review = new Pulse(environment.loop(), REVIEW_MS, this::review);
     }
@@ -149,10 +158,12 @@ public final class SinkHost implements Ticks.Listener {
             }
         }
         followView();
+        attempts.values().forEach(attempt -> attempt.onTick(tick));
     }
 
     @Override
     public void onViewReplaced() {
+        attempts.values().forEach(SinkRun::onViewReplaced);
         runners.forget();
         followView();
     }
@@ -165,7 +176,7 @@ public final class SinkHost implements Ticks.Listener {
 
     /** The move that handed it over has noted any post that is in doubt. */
     private void onHandedOver(Sink sink) {
-        if (context.ticks().self() != null && runners.of(sink).equals(address)) {
+        if (context.ticks().self() != null && runners.of(sink).equals(address) && !sink.followsMany()) {
             tenureOf(sink).hasNewDoubt = false;
         }
     }
@@ -194,11 +205,11 @@ public final class SinkHost implements Ticks.Listener {
                 && context.ticks().silenceMs() < Ticks.CUT_OFF_MS
                 && context.clusterId().get().isPresent();
         long now = context.view().time();
-        Map<String, Attempt> former = new TreeMap<>(attempts);
+        Map<String, SinkRun> former = new TreeMap<>(attempts);
         attempts.clear();
         for (Sink sink : sinks.all()) {
             String key = sink.name().key();
-            Attempt attempt = former.get(key);
+            SinkRun attempt = former.get(key);
             if (!isCurrent || !runners.of(sink).equals(address)) {
                 Optional.ofNullable(tenures.get(key)).ifPresent(tenure -> tenure.hasNewDoubt = true);
                 continue;
@@ -208,18 +219,20 @@ public final class SinkHost implements Ticks.Listener {
             if (attempt != null && attempt.isStillFor(sink)) {
                 attempts.put(key, former.remove(key));
                 attempt.proceed();
-            } else if (!tenure.isPosting && mayBegin(sink)) {
-                Attempt next = new Attempt(context, sink, tenure);
+            } else if (!tenure.isPosting() && mayBegin(sink)) {
+                SinkRun next = sink.followsMany()
+                        ? new PatternAttempt(context, sink, tenure)
+                        : new Attempt(context, sink, tenure);
                 attempts.put(key, next);
                 next.followRunners(address, runners);
                 next.start();
-            } else if (!tenure.isPosting && hasRested(sink)) {
+            } else if (!tenure.isPosting() && hasRested(sink)) {
                 Vigil.beginIfDue(context, sink, tenure);
             }
         }
-        former.values().forEach(Attempt::close);
+        former.values().forEach(SinkRun::close);
         tenures.values().removeIf(tenure -> {
-            boolean hasLapsed = now - tenure.lastRanAt > AlertTerms.LEAST_LEASE_MS && !tenure.isPosting;
+            boolean hasLapsed = now - tenure.lastRanAt > AlertTerms.LEAST_LEASE_MS && !tenure.isPosting();
             tenure.charge(!hasLapsed);
             return hasLapsed;
         });
@@ -250,7 +263,8 @@ public final class SinkHost implements Ticks.Listener {
         if (sink.target().lacksSecret() || (tenure.toldLossVersion == version && tenure.toldAtMove == movedAt)) {
             return false;
         } else if (sink.progress().parcel() != null
-                || LateLosses.nextFor(sink, context.view()).isPresent()) {
+                || LateLosses.nextFor(sink, context.berth().notesOf(sink).told(), context.view())
+                        .isPresent()) {
             return true;
         }
         tenure.toldLossVersion = version;

@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,11 +30,13 @@ final class Strays {
     private static final int BYTES_PER_STRAY = 64;
     private static final int DEPTH_OF_ALERT = 2;
 
-    private final Seal seal;
+    private final ToLongFunction<Map<String, String>> seal;
     private final Supplier<LongStream> sealsDue;
     private final long limitBytes;
-    private final JsonParser list;
-    private final Long2ObjectLinkedOpenHashMap<byte[]> labelsBySeal = new Long2ObjectLinkedOpenHashMap<>();
+    /** Made once there is a list to read. */
+    private @Nullable JsonParser parser;
+
+    private final Long2ObjectLinkedOpenHashMap<byte[]> labelsBySeal = new Long2ObjectLinkedOpenHashMap<>(1);
     private long @Nullable [] due;
     private long foundBytes;
     private boolean isAtEnd;
@@ -45,20 +48,32 @@ final class Strays {
 
     /** @param sealsDue of the alerts that should fire. It is called once, by the thread that reads */
     Strays(Seal seal, Supplier<LongStream> sealsDue, long limitBytes) {
+        this(seal::on, sealsDue, limitBytes);
+    }
+
+    /** For several alarms, where the function gives the seal that the sink's own alert with those labels has. */
+    Strays(ToLongFunction<Map<String, String>> seal, Supplier<LongStream> sealsDue, long limitBytes) {
         this.seal = seal;
         this.sealsDue = sealsDue;
         this.limitBytes = limitBytes;
-        try {
-            list = new JsonFactoryBuilder()
+    }
+
+    /** Where no alert is due. */
+    static Strays none(Seal seal, long limitBytes) {
+        return new Strays(seal, LongStream::empty, limitBytes);
+    }
+
+    private JsonParser parser() throws IOException {
+        if (parser == null) {
+            parser = new JsonFactoryBuilder()
                     .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
                     .streamReadConstraints(StreamReadConstraints.builder()
                             .maxStringLength((int) Math.min(Integer.MAX_VALUE, limitBytes))
                             .build())
                     .build()
                     .createNonBlockingByteArrayParser();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
         }
+        return parser;
     }
 
     /** Takes the list's next bytes. It throws {@link UncheckedIOException} if they are no JSON, or there is no more room. */
@@ -67,9 +82,10 @@ final class Strays {
             return;
         }
         try {
+            JsonParser list = parser();
             ((ByteArrayFeeder) list.getNonBlockingInputFeeder()).feedInput(bytes, 0, bytes.length);
             for (JsonToken token = list.nextToken(); token != JsonToken.NOT_AVAILABLE; token = list.nextToken()) {
-                take(token, list.getParsingContext());
+                take(token, list);
                 if (isFull()) {
                     throw new IOException("there is no room for more alerts");
                 }
@@ -96,7 +112,7 @@ final class Strays {
     synchronized void add(Map<String, String> ofAlert) {
         ByteWriter packed = new ByteWriter(0);
         ofAlert.forEach((name, value) -> packed.putText(name).putText(value));
-        if (labelsBySeal.put(seal.on(ofAlert), packed.view().toArray()) == null) {
+        if (labelsBySeal.put(seal.applyAsLong(ofAlert), packed.view().toArray()) == null) {
             foundBytes += BYTES_PER_STRAY + packed.view().length();
         }
     }
@@ -115,7 +131,8 @@ final class Strays {
         return foundBytes;
     }
 
-    private void take(JsonToken token, JsonStreamContext place) throws IOException {
+    private void take(JsonToken token, JsonParser list) throws IOException {
+        JsonStreamContext place = list.getParsingContext();
         int depth = place.getNestingDepth();
         if (token == JsonToken.END_OBJECT && depth < DEPTH_OF_ALERT) {
             endAlert();
@@ -133,7 +150,7 @@ final class Strays {
     }
 
     private void endAlert() {
-        long alert = seal.on(labels);
+        long alert = seal.applyAsLong(labels);
         if (givenSeal.equals(Seal.spell(alert))) {
             due = due != null ? due : sealsDue.get().sorted().toArray();
             if (Arrays.binarySearch(due, alert) < 0) {

@@ -5,8 +5,9 @@ import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.Sink;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.records.wire.Bytes;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.LongStream;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /**
@@ -19,7 +20,7 @@ final class Vigil implements Poster.Owner {
     private final Tenure tenure;
     private final Change.QueryStopped stop;
     private final AlertTerms terms;
-    private final Poster poster;
+    private final Berth.Sender poster;
     /** Only the sinks' queue takes from it. */
     private final Strays firing;
 
@@ -31,14 +32,21 @@ final class Vigil implements Poster.Owner {
         this.tenure = tenure;
         this.stop = stop;
         terms = context.termsOf(sink);
-        poster = new Poster(context, sink, tenure, this);
-        firing = new Strays(terms.seal(), LongStream::empty, context.memory().limitBytes());
+        poster = context.berth().newSender(context, sink, tenure, this);
+        firing = Objects.requireNonNullElseGet(
+                tenure.takeStrays(),
+                () -> Strays.none(terms.seal(), context.memory().limitBytes()));
+        tenure.dueSeals = new long[0];
     }
 
     static void beginIfDue(SinkHost.Context context, Sink sink, Tenure tenure) {
         if (context.view().time() >= tenure.nextVigilAt && context.keepsAlertsFiring()) {
             stopOf(sink, context.view().catalog()).ifPresent(stop -> new Vigil(context, sink, tenure, stop).begin());
         }
+    }
+
+    static boolean isKeptFor(Sink sink, Catalog catalog) {
+        return stopOf(sink, catalog).isPresent();
     }
 
     /** Of the alarm whose end the sink has come to, until that is dropped or started again. */
@@ -57,10 +65,12 @@ final class Vigil implements Poster.Owner {
 
     private void begin() {
         tenure.nextVigilAt = Long.MAX_VALUE;
+        CompletableFuture<?> list = context.berth().asksReceiver()
+                ? context.receivers().listAlerts(sink.target(), terms.seal().filter(), firing::read)
+                : CompletableFuture.allOf();
         context.loop()
                 .whenDone(
-                        context.receivers()
-                                .listAlerts(sink.target(), terms.seal().filter(), firing::read),
+                        list,
                         (listed, never) -> context.loop()
                                 .execute(() -> context.queue().run(this::gather, () -> ifStillOn(() -> send(true)))));
     }
@@ -83,7 +93,7 @@ final class Vigil implements Poster.Owner {
     private Bytes nextPiece(boolean isFirst, long now) {
         AlertsBody body = new AlertsBody(now, terms);
         if (isFirst) {
-            body.addAside(AlertsBody.noticeOfStop(sink.query(), stop.stop().message()));
+            body.addAside(body.noticeOfStop(sink.query(), stop.stop().message()));
         }
         while (!firing.isEmpty() && body.length() < context.memory().fit(ParcelCutter.GATHERED_BYTES)) {
             body.addUnknown(firing.next(), stop.time());
@@ -92,7 +102,7 @@ final class Vigil implements Poster.Owner {
     }
 
     private void post(Bytes body) {
-        if (tenure.isPosting) {
+        if (tenure.isPosting()) {
             close();
             return;
         }
@@ -108,7 +118,7 @@ final class Vigil implements Poster.Owner {
 
     @Override
     public void ifStillOn(Runnable step) {
-        Sink now = context.view().sinks().get(sink.name());
+        Sink now = context.berth().current(sink);
         if (now != null
                 && now.turn() == sink.turn()
                 && now.target().equals(sink.target())
@@ -127,10 +137,8 @@ final class Vigil implements Poster.Owner {
     /** Another node may reach the receiver. */
     @Override
     public void onGivenUp(String cause) {
-        context.ticks()
-                .submit(
-                        new Submission.FailSink(sink.name(), sink.progress().movedAt(), sink.turn(), cause),
-                        outcome -> close());
+        context.berth()
+                .fail(new Submission.FailSink(sink.name(), sink.progress().movedAt(), sink.turn(), cause), this::close);
     }
 
     @Override

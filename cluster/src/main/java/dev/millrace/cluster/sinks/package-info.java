@@ -9,5 +9,9 @@
  * cursors from which its posts are recent or in doubt. So whichever node runs the sink goes on with the refresh, keeps each raise firing
  * for long enough to page, and resolves what a stale post may fire.
  * Each refresh ends by asking Alertmanager what fires, so that the next can resolve the {@code Strays}, which no node may remember.
+ *
+ * <p>A sink of many alarms runs that same {@code Attempt} for each name, as a {@code Branch}, but only while the name has something to do. Its
+ * {@code Lookout} follows all the names, and wakes those. The log has a cursor for each branch that has ever moved, and one <em>mark</em> for
+ * all that are quiet. Branches reach the log, the shards and the receiver through a {@code Berth}, which makes their requests of one moment as one.
  */
 package dev.millrace.cluster.sinks;

@@ -37,6 +37,7 @@ import dev.millrace.records.wire.Bytes;
 import dev.millrace.records.wire.Codec;
 import dev.millrace.sql.plan.AlarmAction;
 import dev.millrace.sql.plan.QueryPlan;
+import dev.millrace.sql.plan.StoredPlan;
 import dev.millrace.sql.plan.Timing;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -164,7 +165,7 @@ public final class TwoClockShard implements WindowShard {
 
     @Override
     public void changeRule(long queryId, long time, byte[] encodedPlan) {
-        QueryPlan plan = Codec.of(QueryPlan.class).decode(Bytes.of(encodedPlan));
+        QueryPlan plan = StoredPlan.decode(encodedPlan).plan();
         boolean keepsHolds = rules.appliesToClose(Edition.SEVENTH, time);
         order(queryId, time, shard -> shard.changeRule(queryId, (QueryPlan.Alarm) plan, keepsHolds));
     }

@@ -42,7 +42,8 @@ final class Posted implements Promise {
 
     @Override
     public void check(History history, Reference reference) {
-        for (History.SinkRun sink : history.sinks) {
+        for (History.SinkRun sink :
+                history.sinks.stream().flatMap(whole -> byName(whole, history)).toList()) {
             long createdAt = Objects.requireNonNull(history.sinkStarts.get(sink.name()));
             List<Map<String, @Nullable Object>> elements = elementsOnce(sink);
             // Final judges the stops, and what comes before them is enough here.
@@ -56,6 +57,52 @@ final class Posted implements Promise {
                 checkLines(sink, elements, createdAt, through, reference);
             }
         }
+    }
+
+    /** A sink of many alarms is held to what a sink of each would have sent. */
+    private Stream<History.SinkRun> byName(History.SinkRun sink, History history) {
+        if (!sink.isOfMany()) {
+            return Stream.of(sink);
+        }
+        List<String> names = history.lives.keySet().stream()
+                .filter(name -> name.startsWith(sink.query()))
+                .toList();
+        sink.posts().stream()
+                .flatMap(post -> post.elements().stream())
+                .map(Posted::nameIn)
+                .forEach(name -> require(
+                        names.contains(name) || name.equals(sink.query() + "%"),
+                        () -> sink.name() + " sent something of " + name));
+        return names.stream()
+                .map(name -> new History.SinkRun(
+                        sink.name(),
+                        name,
+                        true,
+                        sink.givesAlerts(),
+                        sink.posts().stream()
+                                .map(post -> partFor(name, post))
+                                .filter(post -> !post.elements().isEmpty())
+                                .toList()));
+    }
+
+    private static Webhooks.Post partFor(String name, Webhooks.Post post) {
+        return new Webhooks.Post(
+                post.node(),
+                post.target(),
+                post.key(),
+                post.body(),
+                post.elements().stream()
+                        .filter(element -> nameIn(element).equals(name))
+                        .toList(),
+                post.answer(),
+                post.at());
+    }
+
+    private static String nameIn(Map<String, @Nullable Object> element) {
+        if (element.get("labels") instanceof Map<?, ?> labels) {
+            return String.valueOf(labels.get(labels.containsKey("alarm") ? "alarm" : "alertname"));
+        }
+        return String.valueOf(element.get("queries") instanceof List<?> names ? names.get(0) : element.get("query"));
     }
 
     private static boolean wasStopped(List<Map<String, @Nullable Object>> elements) {
@@ -103,6 +150,7 @@ final class Posted implements Promise {
         }
         got.removeIf(line -> line.end() > through);
         List<Line> due = reference.lines(sink.query()).stream()
+                .filter(result -> !sink.isOfMany() || result.life().spec().alarm() != null)
                 .filter(result -> result.end() > after && result.end() <= through)
                 .map(result -> new Line(result.end(), result.values()))
                 .toList();
@@ -127,9 +175,14 @@ final class Posted implements Promise {
                     && element.get("annotations") instanceof Map<?, ?> notes) {
                 boolean fires = !notes.containsKey("shelved_until")
                         && !Objects.equals(element.get("startsAt"), element.get("endsAt"));
+                boolean isLabelled = sink.query().startsWith(QuerySpec.LABELLED);
+                require(
+                        Objects.equals(labels.get(QuerySpec.LABEL), isLabelled ? sink.query() : null),
+                        () -> sink.name() + " sent the labels " + labels);
                 String key = labels.containsKey("tag_is_empty")
                         ? "[]"
                         : labels.values().stream()
+                                .limit(labels.size() - (isLabelled ? 1L : 0L))
                                 .skip(1)
                                 .map(List::of)
                                 .map(List::toString)

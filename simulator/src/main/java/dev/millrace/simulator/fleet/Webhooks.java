@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +50,7 @@ public final class Webhooks {
     private final World world;
     private final Map<String, List<Post>> postsByUrl = new HashMap<>();
     private BiFunction<String, String, Answer> answers = (node, url) -> Answer.TAKES;
+    private Predicate<List<Map<String, @Nullable Object>>> refuses = elements -> false;
 
     private @Nullable Supplier<String> alerts;
     private @Nullable Supplier<String> status;
@@ -62,6 +64,11 @@ public final class Webhooks {
     /** The rule is given the node's address and the URL. */
     public void answerWith(BiFunction<String, String, Answer> rule) {
         answers = rule;
+    }
+
+    /** It goes before that rule, and is given a body's elements. */
+    public void refuseWhen(Predicate<List<Map<String, @Nullable Object>>> rule) {
+        refuses = rule;
     }
 
     public void answerAfter(long ms) {
@@ -114,8 +121,9 @@ public final class Webhooks {
 
     private CompletableFuture<Optional<String>> take(String node, SinkTarget target, String key, Bytes body) {
         CompletableFuture<Optional<String>> reply = new CompletableFuture<>();
-        Answer answer = answers.apply(node, target.address());
-        postsTo(target.address()).add(new Post(node, target, key, body, elementsOf(body), answer, world.wallMs()));
+        List<Map<String, @Nullable Object>> elements = elementsOf(body);
+        Answer answer = refuses.test(elements) ? Answer.REFUSES : answers.apply(node, target.address());
+        postsTo(target.address()).add(new Post(node, target, key, body, elements, answer, world.wallMs()));
         world.after(
                 answer == Answer.HANGS ? TIMEOUT_MS : answerMs,
                 () -> reply.complete(

@@ -67,8 +67,9 @@ public final class History {
      */
     public record Layered(Layer layer, long treeStartsAt, long startsAt, History heard) {}
 
-    /** A sink, and all that has reached its receiver. */
-    public record SinkRun(String name, String query, boolean givesAlerts, List<Webhooks.Post> posts) {}
+    /** A sink, and all that has reached its receiver. A sink of many follows the alarms whose names begin with the {@code query}. */
+    public record SinkRun(
+            String name, String query, boolean isOfMany, boolean givesAlerts, List<Webhooks.Post> posts) {}
 
     /** An alarm that raises while another has at least so many keys raised, of all or of one parity, and what its subscriber saw. */
     public record RaisedCount(String name, Life below, boolean byParity, int least, long startsAt, History heard) {}

@@ -18,6 +18,10 @@ public record QuerySpec(
         @Nullable Window window,
         @Nullable AlarmSpec alarm,
         long retentionMs) {
+    /** An alarm whose name begins so has that name as its {@link #LABEL}. */
+    public static final String LABELLED = "qa";
+
+    public static final String LABEL = "rule";
 
     public record Filter(String sql, Predicate<Row> test) {}
 
@@ -47,7 +51,8 @@ public record QuerySpec(
                     : "HOP(%s, accepted_at, %s, %s)"
                             .formatted(stream.name(), interval(window.slideMs()), interval(window.sizeMs()));
             return "CREATE ALARM " + name + StreamSpec.optionsFor(retentionMs) + " ON " + source
-                    + alarm.sql(join.sql(filter.sql()), window != null);
+                    + alarm.sql(join.sql(filter.sql()), window != null)
+                    + (name.startsWith(LABELLED) ? " WITH (labels = '" + LABEL + "=" + name + "')" : "");
         }
         String head = "CREATE QUERY " + name + StreamSpec.optionsFor(retentionMs) + " AS SELECT ";
         if (window == null) {

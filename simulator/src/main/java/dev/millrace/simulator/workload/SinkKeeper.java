@@ -3,12 +3,15 @@ package dev.millrace.simulator.workload;
 import dev.millrace.cluster.Node;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Sink;
+import dev.millrace.cluster.view.SinkBranch;
+import dev.millrace.cluster.view.SinkBranches;
 import dev.millrace.records.Name;
 import dev.millrace.simulator.fleet.Dice;
 import dev.millrace.simulator.fleet.Fleet;
 import dev.millrace.simulator.fleet.Webhooks;
 import dev.millrace.simulator.history.History;
 import dev.millrace.simulator.history.Life;
+import dev.millrace.simulator.history.QuerySpec;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -17,12 +20,14 @@ import java.util.function.BooleanSupplier;
 /** Creates sinks, pauses them and changes their secrets, while their receivers refuse posts and hang. */
 final class SinkKeeper {
     private static final int MOST_SINKS = 6;
+    private static final int MOST_OF_MANY = 3;
 
     private final Fleet fleet;
     private final Dice dice;
     private final History history;
     private final Definer definer;
     private final Set<String> paused = new TreeSet<>();
+    private int ofMany;
 
     SinkKeeper(Fleet fleet, History history, Definer definer) {
         this.fleet = fleet;
@@ -48,6 +53,20 @@ final class SinkKeeper {
         }
     }
 
+    /** Its alarms' results never expire. */
+    void addOneOfMany() {
+        if (ofMany < MOST_OF_MANY) {
+            String name = "many" + ofMany++ + "_" + fleet.world().nowMs();
+            History.SinkRun sink = new History.SinkRun(
+                    name,
+                    dice.oneOf(List.of("q", "q", QuerySpec.LABELLED, "glutton")),
+                    true,
+                    dice.chance(0.6),
+                    fleet.webhooks().postsTo(urlOf(name)));
+            definer.define(name, "CREATE" + definitionOf(sink), reply -> history.sinks.add(sink));
+        }
+    }
+
     /** Resumes those that are paused, and names those that have yet to get as far as the history awaits. */
     List<String> behind() {
         List.copyOf(paused).stream().filter(name -> !definer.isBusyWith(name)).forEach(this::toggle);
@@ -60,11 +79,25 @@ final class SinkKeeper {
 
     private boolean hasCaughtUp(String name, ClusterView view) {
         Sink sink = view.sinks().get(Name.unquoted(name));
+        if (sink != null && sink.followsMany()) {
+            SinkBranches branches = view.sinks().branchesOf(sink);
+            return branches.watch().earliestMark() >= history.sinksAwaitedThrough
+                    && branches.all().stream().allMatch(SinkKeeper::hasHeededShelves);
+        }
         return sink != null
                 && view.time() >= history.sinksAwaitedThrough
                 && (sink.obstacle(view.catalog()).isPresent()
                         || (sink.position().logTime() >= history.sinksAwaitedThrough
                                 && (!sink.givesAlerts() || sink.position().refreshedAt() > sink.shelvedAt())));
+    }
+
+    private static boolean hasHeededShelves(SinkBranch branch) {
+        Sink.Progress saved = branch.progress();
+        return branch.shelvedAt() == 0
+                || (saved != null
+                        && (saved.position().isOver()
+                                || saved.position().refreshedAt() > branch.shelvedAt()
+                                || saved.position().life() > branch.shelvedAt()));
     }
 
     /** It keeps the query's name busy, so that no DROP comes first. */
@@ -76,6 +109,7 @@ final class SinkKeeper {
             History.SinkRun sink = new History.SinkRun(
                     name,
                     query,
+                    false,
                     life.spec().alarm() != null && dice.chance(0.7),
                     fleet.webhooks().postsTo(urlOf(name)));
             definer.define(query, "CREATE" + definitionOf(sink), reply -> history.sinks.add(sink));
@@ -103,7 +137,7 @@ final class SinkKeeper {
         return " SINK %s FROM %s WITH (connector = 'http', url = '%s', format = '%s', authorization = 'Bearer %d'%s)"
                 .formatted(
                         sink.name(),
-                        sink.query(),
+                        sink.isOfMany() ? "ALARMS LIKE '" + sink.query() + "%'" : sink.query(),
                         urlOf(sink.name()),
                         sink.givesAlerts() ? "alertmanager" : "json",
                         fleet.world().nowMs(),

@@ -7,6 +7,7 @@ import dev.millrace.simulator.fleet.Host;
 import dev.millrace.simulator.history.Allowance;
 import dev.millrace.simulator.history.History;
 import dev.millrace.simulator.history.Life;
+import dev.millrace.simulator.history.QuerySpec;
 import dev.millrace.simulator.history.Request;
 import dev.millrace.simulator.history.StreamSpec;
 import dev.millrace.simulator.world.World;
@@ -28,6 +29,11 @@ public final class Workload {
 
     /** Only seeds from this on replace queries that others read. */
     public static final long FIRST_REVISING_SEED = 5_000_000;
+
+    /** Only seeds from this on draw sinks of many alarms, and alarms with labels. */
+    public static final long FIRST_SEED_OF_MANY = 6_000_000;
+
+    private static final int MOST_LABELLED_ALARMS = 10;
 
     private final Fleet fleet;
     private final World world;
@@ -55,6 +61,7 @@ public final class Workload {
     private boolean changingQueries = true;
     private boolean producing = true;
     private int briefQueries;
+    private int labelledAlarms;
     private int readsUnderWay;
 
     public Workload(Fleet fleet, History history) {
@@ -224,6 +231,21 @@ public final class Workload {
         if (world.seed() >= FIRST_REVISING_SEED) {
             repeat(dice.anyScale(500, 4000), () -> changingQueries, layerer::addOne);
             repeat(dice.anyScale(300, 4000), () -> changingQueries, layerer::reviseOne);
+        }
+        if (world.seed() >= FIRST_SEED_OF_MANY) {
+            repeat(dice.anyScale(300, 4000), () -> changingQueries, this::addLabelledAlarm);
+            repeat(dice.anyScale(300, 4000), () -> changingQueries, sinks::addOneOfMany);
+        }
+    }
+
+    private void addLabelledAlarm() {
+        if (labelledAlarms < MOST_LABELLED_ALARMS) {
+            String name = QuerySpec.LABELLED + labelledAlarms++;
+            QuerySpec alarm = Stream.generate(() -> queries.draw(name, StreamSpec.DEFAULT_RETENTION_MS))
+                    .filter(drawn -> drawn.alarm() != null)
+                    .findFirst()
+                    .orElseThrow();
+            definer.create(alarm, () -> onNewName(name));
         }
     }
 

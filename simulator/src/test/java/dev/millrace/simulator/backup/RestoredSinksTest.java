@@ -30,6 +30,8 @@ class RestoredSinksTest {
     private static final String MANY = IntStream.range(0, 10_000)
             .mapToObj(n -> "CREATE QUERY q" + n + " AS SELECT id FROM s WHERE id = " + n + ";")
             .collect(Collectors.joining());
+    private static final String PAGE_ALL =
+            "CREATE SINK page FROM ALARMS LIKE '%' WITH (connector = 'http', url = 'http://127.0.0.1/', format = 'alertmanager')";
 
     private final World world = new World(1);
 
@@ -62,6 +64,47 @@ class RestoredSinksTest {
         restored.ask(node -> node.sql("ALTER SINK late RESUME", null));
         world.runFor(1_000);
         assertThat(failedPosts(restored)).isPositive();
+    }
+
+    @Test
+    void aSinkOfManyGoesOnFromAStandbysCopyWithWhatItHadYetToSend() {
+        List<String> bodies = new ArrayList<>();
+        Receivers hook = (target, key, body) -> {
+            bodies.add(new String(body.toArray(), StandardCharsets.UTF_8));
+            return CompletableFuture.completedFuture(Optional.empty());
+        };
+        MemoryStore store = new MemoryStore();
+        Site source = Site.ofEmptyNodes(world, "old", Shape.ofNodes(1), hook);
+        source.ask(NodeApi::init);
+        source.awaitReady();
+        Archiver standby = source.archiverTo(store);
+        standby.backUp();
+        String alarm = "CREATE ALARM over_%1$d WITH (labels = 'team=t%1$d') ON s RAISE WHEN id = %1$d;";
+        source.ask(node -> node.sql(
+                "CREATE STREAM s (id INT);" + alarm.formatted(1) + alarm.formatted(2)
+                        + secretSink("hook", 1).replace("FROM q", "FROM ALARMS LIKE 'over_%'"),
+                null));
+        for (String step : List.of("1", "2")) {
+            source.ask(node -> node.ingest(
+                    "s", RecordFormat.CSV, Bytes.of(("id\n" + step).getBytes(StandardCharsets.UTF_8)), null));
+            world.runFor(12_000);
+            source.ask(node -> node.sql("ALTER SINK hook PAUSE", null));
+            standby.backUp();
+        }
+        assertHasNoSecret(store);
+        assertThat(bodies).singleElement().asString().contains("over_1", "raised");
+        bodies.clear();
+
+        Site restored = Site.ofEmptyNodes(world, "new", Shape.ofNodes(1), hook);
+        restored.locker = source.locker;
+        restored.restore(store).ask(node -> node.sql("ALTER SINK hook RESUME; " + PAGE_ALL, null));
+        world.runFor(5_000);
+        assertThat(bodies)
+                .filteredOn(body -> body.contains("rows"))
+                .satisfiesExactlyInAnyOrder(
+                        body -> assertThat(body).contains("over_1", "cleared").doesNotContain("raised"),
+                        body -> assertThat(body).contains("over_2", "raised"));
+        assertThat(bodies).anyMatch(body -> body.contains("\"team\":\"t2\""));
     }
 
     @KnownBug(value = "N3", shows = "alerts that fire")

@@ -72,6 +72,10 @@ final class Desk {
         return await(nextNode().sql(statements, null));
     }
 
+    List<List<Object>> rows(String inquiry) {
+        return Objects.requireNonNull(sql(inquiry).get(0).listing()).rows();
+    }
+
     Ack send(long... stamps) {
         return send(
                 null,
@@ -148,6 +152,14 @@ final class Desk {
         QueryInfo life = lives.get(lives.size() - 1);
         // The first time, it only gets a fork of its own.
         while (view(0).catalog().stop(life.id()) == null) {
+            outgrow(life, List.of(new long[] {life.id()}));
+        }
+    }
+
+    /** Gives the query a shard of its own, which is background work. */
+    void fork(String query) {
+        QueryInfo life = view(0).catalog().findLives(query).get(0);
+        while (!view(0).shardMap().hasForked(life.id())) {
             outgrow(life, List.of(new long[] {life.id()}));
         }
     }

@@ -21,13 +21,18 @@ import org.junit.jupiter.params.provider.ValueSource;
 class HeldRaisesTest {
     private static final String URL = "http://127.0.0.1/api/v2/alerts";
     private static final String ALARM = "CREATE OR REPLACE ALARM off ON s PER m RAISE WHEN v = 0;";
-    private static final String PAGE = "CREATE OR REPLACE SINK page FROM off WITH (connector = 'http', url = '" + URL
-            + "', format = 'alertmanager');";
     private static final int SECONDS_TO_PAGE = 310;
 
+    private final String page = "CREATE OR REPLACE SINK page FROM " + followed() + " WITH (connector = 'http', url = '"
+            + URL + "', format = 'alertmanager');";
     private Desk desk = deskOf(1);
     private final AlertmanagerModel manager = new AlertmanagerModel();
     private int postsSeen;
+
+    /** What follows FROM in the sink's statement. */
+    String followed() {
+        return "off";
+    }
 
     @ParameterizedTest
     @ValueSource(
@@ -130,7 +135,7 @@ class HeldRaisesTest {
 
     @Test
     void theOptionShortensItAndALongRaiseEndsAtItsClear() {
-        desk.sql(PAGE.replace("format", "min_firing = '20 seconds', format"));
+        desk.sql(page.replace("format", "min_firing = '20 seconds', format"));
         run(1);
         send(1, 0);
         send(2, 0);
@@ -150,8 +155,8 @@ class HeldRaisesTest {
         desk.sql("DROP SINK page;"
                 + "CREATE STREAM t (ts TIMESTAMP, m INT, v INT, WATERMARK FOR ts AS " + clock
                 + " - INTERVAL '1' SECOND);"
-                + "CREATE ALARM low ON TUMBLE(t, ts, INTERVAL '1' SECOND) PER m RAISE WHEN MIN(v) = 0;"
-                + PAGE.replace("off", "low").replace("format", "min_firing = '20 seconds', format"));
+                + "CREATE ALARM off_low ON TUMBLE(t, ts, INTERVAL '1' SECOND) PER m RAISE WHEN MIN(v) = 0;"
+                + page.replace("off", "off_low").replace("format", "min_firing = '20 seconds', format"));
         run(3);
         for (int volts : List.of(230, 230, 0, 230, 230, 230, 230, 230)) {
             desk.send("t", null, "{\"ts\":" + desk.now() + ",\"m\":1,\"v\":" + volts + "}");
@@ -172,7 +177,7 @@ class HeldRaisesTest {
         desk.world.network().isolate(host.address());
         desk.world.runUntil(() -> host.node() != null && !Objects.equals(host.node(), former), 10_000);
         var reply = Objects.requireNonNull(host.node())
-                .sql(PAGE.replace("format", "min_firing = '1 minute', format"), null);
+                .sql(page.replace("format", "min_firing = '1 minute', format"), null);
         run(10);
         assertThat(reply.handle((results, error) -> String.valueOf(error)).getNow("no reply"))
                 .doesNotContain("finalize", "no reply");
@@ -193,7 +198,7 @@ class HeldRaisesTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aStoppedAlarmsAlertsFireUntilItIsStartedAgain(boolean nodesRestart) {
-        desk.sql(PAGE.replace("format", "min_firing = '0 seconds', format"));
+        desk.sql(page.replace("format", "min_firing = '0 seconds', format"));
         send(7, 0);
         run(2);
         desk.stop("off");
@@ -210,8 +215,8 @@ class HeldRaisesTest {
         assertThat(firing("m")).isEmpty();
     }
 
-    private static Desk deskOf(int nodes) {
-        return new Desk(Shape.ofNodes(nodes), "CREATE STREAM s (m INT, v INT);" + ALARM + PAGE);
+    private Desk deskOf(int nodes) {
+        return new Desk(Shape.ofNodes(nodes), "CREATE STREAM s (m INT, v INT);" + ALARM + page);
     }
 
     private List<Webhooks.Post> posts() {

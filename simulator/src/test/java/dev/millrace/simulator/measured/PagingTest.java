@@ -27,11 +27,11 @@ class PagingTest {
     private static final String ON_RECORDS = "CREATE OR REPLACE ALARM off ON s PER m RAISE WHEN v = 0;";
     private static final String ON_WINDOWS =
             "CREATE ALARM off ON TUMBLE(s, accepted_at, INTERVAL '1' SECOND) PER m RAISE WHEN MIN(v) = 0;";
-    private static final String PAGE = "CREATE SINK page FROM off WITH (connector = 'http', url = '" + URL
-            + "', format = 'alertmanager', min_firing = '0 seconds');";
     private static final long TWO_REFRESHES_MS = 62_000;
     private static final int KEYS = 3000;
 
+    private final String page = "CREATE SINK page FROM " + followed() + " WITH (connector = 'http', url = '" + URL
+            + "', format = 'alertmanager', min_firing = '0 seconds');";
     private final Desk desk = new Desk(STREAM);
     private final List<Webhooks.Post> posts = desk.fleet.webhooks().postsTo(URL);
     private final AlertmanagerModel manager = new AlertmanagerModel();
@@ -40,6 +40,11 @@ class PagingTest {
 
     private long clockErrorMs;
     private int postsSeen;
+
+    /** What follows FROM in the sink's statement. */
+    String followed() {
+        return "off";
+    }
 
     @ParameterizedTest
     @ValueSource(
@@ -59,7 +64,7 @@ class PagingTest {
         raise(IntStream.range(0, KEYS));
         send(IntStream.of(-1), 0);
         run(2000);
-        desk.sql("SHELVE ALARM off WHERE m = -1 FOR 1 HOUR;" + PAGE);
+        desk.sql("SHELVE ALARM off WHERE m = -1 FOR 1 HOUR;" + page);
         List.of(faults.split(" ", -1)).forEach(this::begin);
 
         for (int round = 0; round < 12; round++) {
@@ -77,7 +82,7 @@ class PagingTest {
 
     @Test
     void aStalePostOfAnEarlierRunnerIsPutRightByWhicheverNodeRunsTheSinkThen() {
-        desk.sql(ON_RECORDS + PAGE);
+        desk.sql(ON_RECORDS + page);
         raise(IntStream.of(1, 2, 3));
         run(1000);
         Webhooks.Post stale = posts.get(0);
@@ -109,7 +114,7 @@ class PagingTest {
         run(3050 - desk.now() % 1000);
         var unused = desk.nextNode().sql("SHELVE ALARM off FOR 1 HOUR", null);
         run(msBetween);
-        desk.sql(PAGE);
+        desk.sql(page);
         run(3000);
         assertExact();
     }
@@ -117,7 +122,7 @@ class PagingTest {
     @Test
     void withNoFaultEachKeyIsResolvedOnce() {
         run(5000);
-        desk.sql(ON_RECORDS + PAGE);
+        desk.sql(ON_RECORDS + page);
         raise(IntStream.of(1, 2));
         run(1000);
         clear(IntStream.of(1));
@@ -129,7 +134,7 @@ class PagingTest {
 
     @Test
     void clearsAreSentAgainOnlyWhileAnUnansweredPostCouldStillFire() {
-        desk.sql(ON_RECORDS + PAGE);
+        desk.sql(ON_RECORDS + page);
         refuse(post -> post == 0);
         raise(IntStream.of(1));
         run(1000);
@@ -153,7 +158,7 @@ class PagingTest {
                 "DROP ALARM off; CREATE ALARM off ON s PER m, v RAISE WHEN v = 0"
             })
     void aKeyIsResolvedHoweverItCeasesToBeRaised(String statements) {
-        desk.sql(ON_WINDOWS.replace("'1'", "'10'") + PAGE);
+        desk.sql(ON_WINDOWS.replace("'1'", "'10'") + page);
         run(11_000);
         send(IntStream.of(1), 0);
         run(12_000);
@@ -168,7 +173,7 @@ class PagingTest {
     @ValueSource(strings = {ON_RECORDS, "CREATE ALARM OFF ON s PER m, v RAISE WHEN v = 0"})
     void soIsOneOfADroppedAlarmThoughTheSinksNodeRestartsJustThen(String successor) {
         listAlerts();
-        desk.sql(ON_RECORDS + PAGE);
+        desk.sql(ON_RECORDS + page);
         send(IntStream.range(0, KEYS), 0);
         run(5000);
         desk.sql("DROP ALARM off");
@@ -194,13 +199,13 @@ class PagingTest {
     }
 
     private void clearWhileThereIsNoSink() {
-        desk.sql(ON_RECORDS + PAGE);
+        desk.sql(ON_RECORDS + page);
         raise(IntStream.of(1, 2));
         run(5000);
         desk.sql("DROP SINK page");
         clear(IntStream.of(1));
         desk.restartFromCheckpoints();
-        desk.sql(PAGE);
+        desk.sql(page);
         run(TWO_REFRESHES_MS);
         assertExact();
     }
@@ -208,7 +213,7 @@ class PagingTest {
     @ParameterizedTest
     @ValueSource(strings = {"m, CAST(NULL AS INT) AS phase", "CAST(m AS VARCHAR) AS m"})
     void aRaisedKeyThatHasTheLabelsOfAnEarlierAlarmsKeyIsNeverResolved(String key) {
-        desk.sql(ON_RECORDS + PAGE);
+        desk.sql(ON_RECORDS + page);
         raise(IntStream.of(7));
         run(5000);
         desk.sql("DROP ALARM off; CREATE ALARM off ON s PER " + key + " RAISE WHEN v = 0");
@@ -226,7 +231,7 @@ class PagingTest {
         due.add("9");
 
         listAlerts();
-        desk.sql(ON_RECORDS + PAGE);
+        desk.sql(ON_RECORDS + page);
         run(TWO_REFRESHES_MS);
         assertExact();
     }
@@ -234,7 +239,7 @@ class PagingTest {
     @Test
     void aShelfsEndDoesNotWaitForAlertmanagersList() {
         desk.fleet.webhooks().listAlertsWith(() -> "[]", 15_000);
-        desk.sql(ON_RECORDS + PAGE);
+        desk.sql(ON_RECORDS + page);
         raise(IntStream.of(1));
         desk.sql("SHELVE ALARM off FOR 5 SECONDS");
         run(3000);
@@ -247,7 +252,7 @@ class PagingTest {
     void aKeyThatAnySinkFiresWhileAlertmanagerIsAskedIsNotResolved() {
         listAlerts();
         desk.fleet.webhooks().answerAfter(300);
-        desk.sql(ON_RECORDS + PAGE + PAGE.replace("page", "twin"));
+        desk.sql(ON_RECORDS + page + page.replace("page", "twin"));
         raise(IntStream.range(0, KEYS));
         for (int step = 0; step < 200; step++) {
             raise(IntStream.of(KEYS + step));
@@ -262,7 +267,7 @@ class PagingTest {
 
     @Test
     void aRetryIsTheSameHoweverLongItTakesAndWhateverOtherKeyIsShelved() {
-        desk.sql(ON_RECORDS + PAGE);
+        desk.sql(ON_RECORDS + page);
         raise(IntStream.of(1));
         run(5000);
         int taken = posts.size();
@@ -285,7 +290,7 @@ class PagingTest {
 
     @Test
     void aSinkIsFailingUntilAPostIsTaken() {
-        desk.sql(ON_RECORDS + PAGE);
+        desk.sql(ON_RECORDS + page);
         raise(IntStream.of(1));
         run(5000);
         desk.fleet.webhooks().answerWith((node, url) -> Answer.HANGS);
@@ -304,7 +309,7 @@ class PagingTest {
 
     @Test
     void aRetriedPostLeavesOutAKeyThatHasBeenShelvedSince() {
-        desk.sql(ON_RECORDS + PAGE);
+        desk.sql(ON_RECORDS + page);
         refuse(post -> true);
         raise(IntStream.of(1, 2));
         run(1000);
@@ -327,7 +332,7 @@ class PagingTest {
         desk.sql(ON_RECORDS);
         raise(IntStream.range(0, 2 * KEYS));
         desk.fleet.webhooks().answerAfter(5000);
-        desk.sql(PAGE);
+        desk.sql(page);
         run(70_000);
         assertExact();
         assertThat(posts.stream().mapToInt(post -> post.body().length()).max().orElseThrow())
@@ -338,7 +343,7 @@ class PagingTest {
     @Test
     void aNoticeFiresAfterAnOutageThatOutlastsItsDates() {
         desk.sql("CREATE STREAM t (ts TIMESTAMP, WATERMARK FOR ts AS accepted_at - INTERVAL '1' SECOND);"
-                + "CREATE ALARM off ON t RAISE WHEN ts IS NOT NULL;" + PAGE);
+                + "CREATE ALARM off ON t RAISE WHEN ts IS NOT NULL;" + page);
         refuse(post -> true);
         run(5000);
         desk.send("t", null, "{\"ts\":" + (desk.now() - 3000) + "}");
@@ -353,7 +358,7 @@ class PagingTest {
     @ParameterizedTest
     @ValueSource(strings = {"checkpoints/", "results/"})
     void itTellsOfAnAcceptedLossAndGoesOn(String lost) {
-        desk.sql(ON_RECORDS + PAGE);
+        desk.sql(ON_RECORDS + page);
         refuse(post -> true);
         send(IntStream.of(1), 0);
         send(IntStream.of(1), 230);
@@ -379,7 +384,7 @@ class PagingTest {
         desk.sql(ON_RECORDS);
         raise(IntStream.range(0, 20_000));
         desk.fleet.webhooks().answerAfter(30_000);
-        desk.sql(PAGE);
+        desk.sql(page);
         desk.world.runFor(95_000);
         assertThat(desk.status().problems()).anyMatch(problem -> problem.startsWith("Sink page is behind"));
     }

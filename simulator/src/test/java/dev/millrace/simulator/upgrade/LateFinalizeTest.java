@@ -1,6 +1,7 @@
 package dev.millrace.simulator.upgrade;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.millrace.simulator.world.DiskArchive;
 import dev.millrace.simulator.world.Machine;
@@ -63,6 +64,19 @@ final class LateFinalizeTest {
 
         assertThat(reply).isCompletedExceptionally();
         assertStaysAtLevelEightUntilAskedAgain();
+    }
+
+    @Test
+    void labelsAndSinksOfManyAlarmsWaitForIt() {
+        site.await(site.as(Site.ADMIN).sql("CREATE STREAM fresh (m INT)", null));
+        List<String> statements = List.of(
+                "CREATE ALARM IF NOT EXISTS labelled WITH (labels = 'a=b') ON fresh RAISE WHEN m > 0",
+                "CREATE SINK many FROM ALARMS LIKE 'l%' WITH (connector = 'http', url = 'http://127.0.0.1/', format = 'json')");
+        statements.forEach(sql -> assertThatThrownBy(
+                        () -> site.await(site.as(Site.ADMIN).sql(sql, null)))
+                .hasMessageContaining("needs 'millrace upgrade finalize' first"));
+        assertStaysAtLevelEightUntilAskedAgain();
+        statements.forEach(sql -> site.await(site.as(Site.ADMIN).sql(sql, null)));
     }
 
     private void assertStaysAtLevelEightUntilAskedAgain() {

@@ -65,6 +65,7 @@ final class StoredShapesTest {
             engine.table.TableChange
             engine.window.ShardCheckpoint
             sql.plan.Derivation
+            sql.plan.LabelledPlan
             sql.plan.ResultSchema$Summed
             sql.plan.StoredPlan
             sql.plan.ZoneHistory

@@ -17,7 +17,7 @@ statement
     | ALTER STREAM name SET '(' setting (',' setting)* ')' EOF            # setRetention
     | CREATE TABLE ifAbsent? table=name '(' tableColumn (',' tableColumn)*
       (',' PRIMARY KEY '(' key+=name (',' key+=name)* ')' (NOT ENFORCED)?)? ')' settings? EOF # createTable
-    | CREATE (OR REPLACE)? SINK ifAbsent? sink=name FROM query=name settings EOF # createSink
+    | CREATE (OR REPLACE)? SINK ifAbsent? sink=name FROM query=name (LIKE pattern=STRING)? settings EOF # createSink
     | verb=DROP SINK ifPresent? name EOF                                  # orderSink
     | ALTER SINK name verb=(PAUSE | RESUME) EOF                           # orderSink
     | ownership EOF                                                       # alterOwnership

@@ -2,7 +2,6 @@ package dev.millrace.sql.plan;
 
 import dev.millrace.records.Watermark;
 import dev.millrace.records.wire.Appended;
-import dev.millrace.records.wire.Bytes;
 import dev.millrace.records.wire.Codec;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +30,7 @@ public record StoredPlan(
     }
 
     public static StoredPlan decode(byte[] bytes) {
-        return CODEC.decode(Bytes.of(bytes));
+        return LabelledPlan.decode(bytes).plan();
     }
 
     public byte[] encode() {

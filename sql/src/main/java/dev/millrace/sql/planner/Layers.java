@@ -93,7 +93,8 @@ final class Layers {
                     origin.derived(),
                     name.isInternal() ? null : flavours.stream().allMatch(Flavour.PLAIN::equals) ? List.of() : flavours,
                     origin.columns().absentColumns(),
-                    0);
+                    0,
+                    List.of());
         }
     }
 

@@ -249,7 +249,11 @@ public final class RequestPlanner {
             List<SettingsContext> settings,
             boolean replaces,
             Function<Layers, Layers.Planned> body) {
-        Settings options = new Settings(settings, List.of(Settings.RETENTION, Settings.BACKFILL));
+        Settings options = new Settings(
+                settings,
+                statement instanceof CreateAlarmContext
+                        ? List.of(Settings.RETENTION, Settings.BACKFILL, LabelPlanner.LABELS)
+                        : List.of(Settings.RETENTION, Settings.BACKFILL));
         long retentionMs = options.retentionMs();
 
         budget.startStatement();
@@ -299,7 +303,7 @@ public final class RequestPlanner {
                     statement.start);
         }
         resultsByKey.put(name.key(), query::results);
-        return query.backfilling(backfillMs);
+        return query.withOptions(backfillMs, LabelPlanner.plan(options, query));
     }
 
     /** An older alarm's replacement may need a later rule. Whoever applies it then finds whether it can still take over. */

@@ -1,7 +1,9 @@
 package dev.millrace.sql.planner;
 
 import dev.millrace.records.Limits;
+import dev.millrace.records.Name;
 import dev.millrace.sql.Statement;
+import dev.millrace.sql.plan.AlarmPattern;
 import dev.millrace.sql.plan.SinkTarget;
 import dev.millrace.sql.syntax.SqlErrors;
 import dev.millrace.sql.syntax.SqlParser.CreateSinkContext;
@@ -39,7 +41,7 @@ final class SinkPlanner {
         return new Statement.CreateSink(
                 Tokens.name(create.sink),
                 create.start.getLine(),
-                Tokens.name(create.query),
+                followedBy(create),
                 targetOf(
                         new Settings(
                                 List.of(create.settings()), List.of(CONNECTOR, URL, FORMAT, AUTHORIZATION, MIN_FIRING)),
@@ -54,6 +56,22 @@ final class SinkPlanner {
                 order.start.getLine(),
                 Statement.OrderSink.Verb.valueOf(Tokens.keyword(order.verb)),
                 order.ifPresent() != null);
+    }
+
+    private static Name followedBy(CreateSinkContext create) {
+        Name query = Tokens.name(create.query);
+        if (create.pattern == null) {
+            return query;
+        }
+        String pattern = Tokens.unquote(create.pattern);
+        if (query.quoted() || !query.key().equals("alarms")) {
+            throw SqlErrors.bad(create.query.start, "only alarms can share a sink; write FROM ALARMS LIKE 'pattern'");
+        } else if (pattern.isEmpty()) {
+            throw SqlErrors.bad(create.pattern, "an empty pattern matches no alarm; '%' matches all");
+        } else if (pattern.length() > Limits.SINK_PATTERN_CHARS) {
+            throw SqlErrors.pastLimit(create.pattern, Limits.SINK_PATTERN_CHARS, "characters in a sink's pattern");
+        }
+        return new AlarmPattern(pattern).asName();
     }
 
     private static SinkTarget targetOf(Settings settings, Token place) {

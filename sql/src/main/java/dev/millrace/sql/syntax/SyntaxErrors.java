@@ -46,7 +46,7 @@ final class SyntaxErrors {
     static MillraceException inSink(Token place) {
         return SqlErrors.bad(
                 place,
-                "write CREATE SINK name FROM query WITH (connector = 'http', url = '...', format = '...'), with each value in single quotes,"
+                "write CREATE SINK name FROM query WITH (connector = 'http', url = '...', format = '...'), with each value in single quotes and with ALARMS LIKE 'pattern' in place of the query for many alarms,"
                         + " or ALTER SINK name PAUSE or RESUME");
     }
 

@@ -31,6 +31,22 @@ public sealed interface ResultLine
         return this instanceof MoreRows more ? more.rows().length() : 0;
     }
 
+    /** The query that this line names, unless it names several or none. */
+    default Optional<QueryInfo> about() {
+        if (this instanceof Window window) {
+            return Optional.of(window.query());
+        } else if (this instanceof Lost lost) {
+            return Optional.of(lost.query());
+        } else if (this instanceof QueryNotice own) {
+            return Optional.of(own.query());
+        } else if (this instanceof Raised raised) {
+            return Optional.of(raised.query());
+        } else if (this instanceof Ended ended) {
+            return Optional.of(ended.query());
+        }
+        return this instanceof Stopped stopped ? Optional.of(stopped.query()) : Optional.empty();
+    }
+
     /** The notice that this line gives to the query which lines spell so, if it gives one. */
     default Optional<Notice> noticeFor(String name) {
         if (this instanceof QueryNotice own && own.query().name().written().equals(name)) {

@@ -10,7 +10,6 @@ import dev.millrace.cluster.ticks.StepCounts;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
-import dev.millrace.cluster.view.Fork;
 import dev.millrace.cluster.view.LastEnds;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.QueryInfo;
@@ -165,7 +164,7 @@ final class Subscriptions implements Ticks.Listener {
                         .toList()
                         .forEach(OpenSubscription::sendAwayToResume);
             }
-            for (long queryId : queriesIn(change)) {
+            for (long queryId : view.shardMap().queriesRoutedBy(change)) {
                 QueryInfo query = view.catalog().query(queryId);
                 if (query != null) {
                     followers
@@ -234,22 +233,6 @@ final class Subscriptions implements Ticks.Listener {
 
     StoredReader reader() {
         return reader;
-    }
-
-    /** Those whose tracks the change may concern. */
-    private long[] queriesIn(Change change) {
-        if (change instanceof Change.QueryCreated created) {
-            return new long[] {created.query().id()};
-        } else if (change instanceof Change.QueryDropped dropped) {
-            return new long[] {dropped.queryId()};
-        } else if (change instanceof Change.QueryStopped stopped) {
-            return new long[] {stopped.queryId()};
-        } else if (change instanceof Change.ShardSplit split) {
-            return split.child().queryIds();
-        }
-        Fork staged =
-                change instanceof Change.ForkStaged stage ? view.shardMap().fork(stage.shard()) : null;
-        return staged == null ? new long[0] : staged.queryIds();
     }
 
     /** Each is sent away only once: one that comes back may know no other node. */

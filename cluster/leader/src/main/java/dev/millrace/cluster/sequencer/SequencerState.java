@@ -463,6 +463,10 @@ public final class SequencerState {
             return view.sinks().move(move, this::make);
         } else if (submission instanceof Submission.MoveNotedSink noted) {
             return view.sinks().moveNoted(noted, this::make);
+        } else if (submission instanceof Submission.MoveWatch move) {
+            return view.sinks().moveWatch(move, this::make);
+        } else if (submission instanceof Submission.MoveBranches moves) {
+            view.sinks().moveBranches(moves, this::make);
         } else if (submission instanceof Submission.FailSink failure) {
             view.sinks().fail(failure, this::make);
         } else if (submission instanceof Submission.CutTableHistory cut) {

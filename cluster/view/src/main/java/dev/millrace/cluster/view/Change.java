@@ -121,7 +121,10 @@ public sealed interface Change
                 Change.JoinsExpired,
                 Change.DelaysLanded,
                 Change.RowsLean,
-                Change.RoutesChosen {
+                Change.RoutesChosen,
+                Change.SinkWatched,
+                Change.BranchesMoved,
+                Change.AlarmsShelved {
     /** Up to the tick with this time, the log is judged by the edition before. In a new cluster that is the first tick. */
     interface NewRules {
         Edition edition();
@@ -453,6 +456,15 @@ public sealed interface Change
 
     /** From {@link Edition#EIGHTH}. */
     record SinkNoted(Name sink, SinkNotes notes) implements Change {}
+
+    /** From {@link Edition#NINTH}. The branches with those keys go, since their names have no alarm that is remembered. */
+    record SinkWatched(Name sink, SinkWatch watch, List<String> forgottenKeys) implements Change {}
+
+    /** From {@link Edition#NINTH}. Each is added, or replaces the one with its name. */
+    record BranchesMoved(Name sink, List<SinkBranch> branches) implements Change {}
+
+    /** Only in snapshots: the alarms that have had a SHELVE since {@link Edition#NINTH} began. */
+    record AlarmsShelved(List<Long> queryIds) implements Change {}
 
     record SinkFailed(Name sink, long time, String cause) implements Change {}
 

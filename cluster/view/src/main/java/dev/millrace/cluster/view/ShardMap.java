@@ -268,6 +268,21 @@ public final class ShardMap {
                 .toList();
     }
 
+    /** The queries whose results the change begins, ends or moves to another shard. */
+    public long[] queriesRoutedBy(Change change) {
+        if (change instanceof Change.QueryCreated created) {
+            return new long[] {created.query().id()};
+        } else if (change instanceof Change.QueryDropped dropped) {
+            return new long[] {dropped.queryId()};
+        } else if (change instanceof Change.QueryStopped stopped) {
+            return new long[] {stopped.queryId()};
+        } else if (change instanceof Change.ShardSplit split) {
+            return split.child().queryIds();
+        }
+        Fork staged = change instanceof Change.ForkStaged stage ? fork(stage.shard()) : null;
+        return staged == null ? new long[0] : staged.queryIds();
+    }
+
     public boolean hasForked(long queryId) {
         return forksByQuery.containsKey(Twin.queryOf(queryId));
     }

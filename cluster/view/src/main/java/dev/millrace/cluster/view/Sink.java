@@ -2,6 +2,7 @@ package dev.millrace.cluster.view;
 
 import dev.millrace.records.Name;
 import dev.millrace.sql.Statement;
+import dev.millrace.sql.plan.AlarmPattern;
 import dev.millrace.sql.plan.SinkTarget;
 import java.util.List;
 import java.util.Locale;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A sink, with all that any node needs to go on with it.
  *
- * @param query the name that it follows, as a subscription would
+ * @param query the name that it follows, as a subscription would, or else its {@link #pattern}
  * @param shelvedAt for Alertmanager, the time of the last SHELVE of that name since the sink was created, or 0
  * @param turn picks the node that runs it. Each failure passes it on, since another node may reach the receiver
  */
@@ -58,6 +59,15 @@ public record Sink(
         return progress.position();
     }
 
+    /** Of the alarms that it follows, if it is a sink of many. Its {@link SinkBranches} then say what has been sent of each. */
+    public Optional<AlarmPattern> pattern() {
+        return AlarmPattern.in(query);
+    }
+
+    public boolean followsMany() {
+        return pattern().isPresent();
+    }
+
     public boolean givesAlerts() {
         return target.format() == SinkTarget.Format.ALERTMANAGER;
     }
@@ -65,6 +75,7 @@ public record Sink(
     /** Whether it sends the same lines, wherever to. */
     public boolean sendsTheSameAs(Statement.CreateSink create) {
         return query.key().equals(create.query().key())
+                && query.isInternal() == create.query().isInternal()
                 && target.format() == create.target().format();
     }
 
@@ -116,6 +127,13 @@ public record Sink(
                 : !life.registration().keepsLatestRows();
     }
 
+    /** The query that the position is in. It may have expired. */
+    public Optional<QueryInfo> life(Catalog catalog) {
+        return catalog.rememberedLives(query).stream()
+                .filter(life -> life.startsAt() == position().life())
+                .findFirst();
+    }
+
     /** The query that has had the name next after the one that the position is in. It may have expired. */
     public Optional<QueryInfo> nextLife(Catalog catalog) {
         return Lives.after(query, position().life(), catalog).stream()
@@ -142,16 +160,24 @@ public record Sink(
         } else if (failure != null) {
             return State.FAILING;
         }
-        return arrears(view.time()).isPresent() ? State.BEHIND : State.RUNNING;
+        return arrears(view).isPresent() ? State.BEHIND : State.RUNNING;
     }
 
-    private Optional<String> arrears(long now) {
+    private Optional<String> arrears(ClusterView view) {
+        long now = view.time();
         long unrefreshedMs = now
                 - Math.max(
                         position().refreshedAt(), Math.max(createdAt, position().life()));
         if (now - position().logTime() > BEHIND_AFTER_MS) {
             return Optional.of(
                     "it has yet to send results from " + (now - position().logTime()) / 1000 + " s ago");
+        } else if (followsMany() && now - position().after() > BEHIND_AFTER_MS) {
+            List<String> late = view.sinks().branchesOf(this).watch().behind().stream()
+                    .filter(some -> now - some.mark() > BEHIND_AFTER_MS)
+                    .flatMap(some -> some.keys().stream())
+                    .toList();
+            return Optional.of("it has yet to send results of " + Name.someOf(late) + " from "
+                    + (now - position().after()) / 1000 + " s ago");
         }
         return givesAlerts() && !position().isOver() && unrefreshedMs > UNREFRESHED_AFTER_MS
                 ? Optional.of("it has not sent all the raised keys for " + unrefreshedMs / 1000 + " s")
@@ -164,7 +190,7 @@ public record Sink(
             case RUNNING, PAUSED -> Optional.empty();
             case WAITING -> obstacle(view.catalog());
             case FAILING -> Optional.ofNullable(failure).map(Failure::cause);
-            case BEHIND -> arrears(view.time());
+            case BEHIND -> arrears(view);
         };
     }
 }

@@ -46,6 +46,11 @@ public record SinkPosition(
                 List.of());
     }
 
+    /** For a sink of many alarms, which has sent all by the first time, and all but those that are behind by the second. */
+    public static SinkPosition ofMarks(long earliest, long usual, long refreshedAt) {
+        return new SinkPosition(0, earliest, 0, 0, 0, false, usual, refreshedAt, false, List.of());
+    }
+
     /** Past every window that has closed. The query need not be in the view yet. */
     public static SinkPosition now(QueryInfo query, ClusterView view) {
         return query.startsAt() == view.time()

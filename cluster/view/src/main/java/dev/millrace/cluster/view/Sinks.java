@@ -4,12 +4,15 @@ import dev.millrace.engine.time.Edition;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Name;
 import dev.millrace.sql.plan.AlarmAction;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +22,8 @@ public final class Sinks implements ViewPart {
     private final ClusterView view;
     private final Map<String, Sink> byKey = new TreeMap<>();
     private final Map<String, Change.SinkNoted> notesByKey = new TreeMap<>();
+    private final Map<String, SinkBranches> branchesByKey = new TreeMap<>();
+    private final Set<Long> shelvedIds = new TreeSet<>();
 
     Sinks(ClusterView view) {
         this.view = view;
@@ -35,6 +40,29 @@ public final class Sinks implements ViewPart {
     public SinkNotes notesOf(Name name) {
         Change.SinkNoted noted = notesByKey.get(name.key());
         return noted == null ? SinkNotes.NONE : noted.notes();
+    }
+
+    /** The sink must follow many alarms, and be in the view. */
+    public SinkBranches branchesOf(Sink sink) {
+        return branchesOf(sink.name());
+    }
+
+    private SinkBranches branchesOf(Name sink) {
+        return Objects.requireNonNull(branchesByKey.get(sink.key()));
+    }
+
+    /** False only if none of its keys has ever been shelved. */
+    public boolean mayHaveShelves(QueryInfo alarm) {
+        return !view.follows(Edition.NINTH)
+                || alarm.startsAt() <= view.rulesChangedAt(Edition.NINTH)
+                || shelvedIds.contains(alarm.id());
+    }
+
+    /** What grows with the alarms that they follow. */
+    public long bytes() {
+        return branchesByKey.isEmpty()
+                ? 0
+                : branchesByKey.values().stream().mapToLong(SinkBranches::bytes).sum();
     }
 
     /** The members among which the sinks are shared out. */
@@ -85,6 +113,24 @@ public final class Sinks implements ViewPart {
     }
 
     /** For the sequencer. */
+    public Outcome moveWatch(Submission.MoveWatch move, Consumer<Change> make) {
+        Outcome outcome = moveNoted(move.move(), make);
+        Name sink = move.move().move().sink();
+        if (outcome instanceof Outcome.Done && branchesByKey.containsKey(sink.key())) {
+            make.accept(new Change.SinkWatched(sink, move.watch(), move.forgottenKeys()));
+        }
+        return outcome;
+    }
+
+    /** For the sequencer. */
+    public void moveBranches(Submission.MoveBranches moves, Consumer<Change> make) {
+        Sink sink = get(moves.sink());
+        if (sink != null && sink.followsMany() && sink.createdAt() == moves.createdAt()) {
+            branchesOf(sink).move(moves.moves(), sink.paused(), view.time(), make);
+        }
+    }
+
+    /** For the sequencer. */
     public void fail(Submission.FailSink failure, Consumer<Change> make) {
         Sink sink = get(failure.sink());
         if (sink != null
@@ -101,7 +147,11 @@ public final class Sinks implements ViewPart {
         changes.on(Change.SinkDropped.class, dropped -> {
             byKey.remove(dropped.sink().key());
             notesByKey.remove(dropped.sink().key());
+            branchesByKey.remove(dropped.sink().key());
         });
+        changes.on(
+                Change.SinkWatched.class, watched -> branchesOf(watched.sink()).take(watched));
+        changes.on(Change.BranchesMoved.class, moved -> moved.branches().forEach(branchesOf(moved.sink())::put));
         changes.on(Change.SinkNoted.class, noted -> notesByKey.put(noted.sink().key(), noted));
         changes.on(Change.SinkPaused.class, paused -> update(paused.sink(), sink -> sink.withPaused(paused.paused())));
         changes.on(
@@ -115,6 +165,10 @@ public final class Sinks implements ViewPart {
                 Change.SinkFailed.class,
                 failed -> update(failed.sink(), sink -> sink.failedAt(failed.time(), failed.cause())));
         changes.on(Change.AlarmHandled.class, this::noteShelving);
+        changes.on(Change.AlarmsShelved.class, shelved -> shelvedIds.addAll(shelved.queryIds()));
+        changes.on(
+                Change.QueriesExpired.class,
+                expired -> Arrays.stream(expired.queryIds()).forEach(shelvedIds::remove));
     }
 
     private void define(Sink sink) {
@@ -122,15 +176,28 @@ public final class Sinks implements ViewPart {
         if (former != null && !former.progress().equals(sink.progress())) {
             notesByKey.remove(sink.name().key());
         }
+        if (!sink.followsMany()) {
+            branchesByKey.remove(sink.name().key());
+        } else if (former == null
+                || former.createdAt() != sink.createdAt()
+                || !former.query().equals(sink.query())) {
+            branchesByKey.put(sink.name().key(), new SinkBranches(sink));
+        }
     }
 
     private void noteShelving(Change.AlarmHandled handled) {
         QueryInfo alarm = view.catalog().query(handled.queryId());
         if (alarm != null && handled.action().kind() == AlarmAction.Kind.SHELVE) {
+            if (view.follows(Edition.NINTH)) {
+                shelvedIds.add(alarm.id());
+            }
             byKey.replaceAll((key, sink) ->
                     sink.givesAlerts() && sink.query().key().equals(alarm.name().key())
                             ? sink.shelvedAt(handled.time())
                             : sink);
+            all().stream()
+                    .filter(sink -> sink.givesAlerts() && sink.followsMany())
+                    .forEach(sink -> branchesOf(sink).noteShelving(alarm.name(), handled.time()));
         }
     }
 
@@ -142,11 +209,17 @@ public final class Sinks implements ViewPart {
     public void snapshot(List<Change> changes) {
         all().forEach(sink -> changes.add(new Change.SinkDefined(sink)));
         changes.addAll(notesByKey.values());
+        branchesByKey.values().forEach(branches -> branches.snapshot(changes));
+        if (!shelvedIds.isEmpty()) {
+            changes.add(new Change.AlarmsShelved(List.copyOf(shelvedIds)));
+        }
     }
 
     @Override
     public void clear() {
         byKey.clear();
         notesByKey.clear();
+        branchesByKey.clear();
+        shelvedIds.clear();
     }
 }

@@ -49,7 +49,9 @@ public sealed interface Submission
                 Submission.LandingLate,
                 Submission.Witness,
                 Submission.Follower,
-                Submission.UpdatingBatch {
+                Submission.UpdatingBatch,
+                Submission.MoveWatch,
+                Submission.MoveBranches {
     /** Changes nothing. Its receipt is a tick that was committed after it was made. */
     record Barrier() implements Submission {}
 
@@ -255,6 +257,20 @@ public sealed interface Submission
 
     /** A move that also replaces the sink's notes. From the eighth edition. */
     record MoveNotedSink(MoveSink move, SinkNotes notes) implements Submission {}
+
+    /** The move of a sink of many alarms. From the ninth edition. */
+    record MoveWatch(MoveNotedSink move, SinkWatch watch, List<String> forgottenKeys) implements Submission {}
+
+    /** Only the view tells which of them were made. From the ninth edition. */
+    record MoveBranches(Name sink, long createdAt, List<BranchMove> moves) implements Submission {}
+
+    /** What a {@link MoveNotedSink} is to a sink of one query. */
+    record BranchMove(
+            Name alarm,
+            long movedAt,
+            SinkPosition position,
+            @Nullable Parcel parcel,
+            SinkNotes notes) {}
 
     /** An attempt at the sink has failed. It is ignored if the sink has moved, or passed to another node. */
     record FailSink(Name sink, long movedAt, int turn, String cause) implements Submission {}

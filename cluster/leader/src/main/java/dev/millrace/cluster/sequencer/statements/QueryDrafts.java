@@ -23,8 +23,8 @@ import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
 import dev.millrace.sql.Statement;
 import dev.millrace.sql.plan.Derivation;
+import dev.millrace.sql.plan.LabelledPlan;
 import dev.millrace.sql.plan.ResultSchema;
-import dev.millrace.sql.plan.StoredPlan;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -154,6 +154,11 @@ final class QueryDrafts {
     QueryInfo live(Name name) {
         Standing existing = find(name);
         return existing != null && existing.isLive() ? existing.life().definition() : null;
+    }
+
+    /** Every query that is created after the statements so far has a higher id. */
+    long newestId() {
+        return nextId - 1;
     }
 
     QueryInfo drop(Name name, int line) {
@@ -378,8 +383,7 @@ final class QueryDrafts {
     private QueryInfo replaceRule(QueryInfo running, Definition.OfQuery create) {
         QueryInfo alarm = lengthen(running, create.retentionMs());
         touch(create.name().key(), new Standing(new Written<>(alarm, create.text()), null));
-        byte[] barePlan =
-                StoredPlan.bare(StoredPlan.decode(create.encodedPlan()).plan()).encode();
+        byte[] barePlan = LabelledPlan.decode(create.encodedPlan()).bare().encode();
         steps.accept(new Step(new Change.RuleReplaced(alarm.id(), time, barePlan), create.text()));
         return alarm;
     }

@@ -5,12 +5,14 @@ import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.Sink;
 import dev.millrace.cluster.view.SinkPosition;
+import dev.millrace.cluster.view.SinkWatch;
 import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
 import dev.millrace.records.Name;
 import dev.millrace.sql.Statement;
+import dev.millrace.sql.plan.AlarmPattern;
 import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.sql.plan.SinkTarget;
 import java.util.List;
@@ -45,8 +47,18 @@ final class SinkDrafts {
         if (byKey.size() > Limits.SINKS) {
             throw Draft.refusal(
                     ErrorCode.LIMIT_EXCEEDED, create.line(), "past the limit of " + Limits.SINKS + " sinks");
+        } else if (sink.followsMany()
+                && byKey.values().stream().filter(Sink::followsMany).count() > Limits.SINKS_OF_MANY_ALARMS) {
+            throw Draft.refusal(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    create.line(),
+                    "past the limit of " + Limits.SINKS_OF_MANY_ALARMS + " sinks of many alarms");
         } else if (!sink.equals(existing)) {
             make(new Change.SinkDefined(sink));
+        }
+        if (sink.followsMany() && (existing == null || !existing.sendsTheSameAs(create))) {
+            make(new Change.SinkWatched(
+                    sink.name(), new SinkWatch(queries.newestId(), view.time(), List.of(), null), List.of()));
         }
         return resultOf(sink.name())
                 .withNotice(
@@ -123,6 +135,9 @@ final class SinkDrafts {
     }
 
     private Sink begin(Statement.CreateSink create) {
+        if (AlarmPattern.in(create.query()).isPresent()) {
+            return begin(create, create.query(), SinkPosition.ofMarks(view.time(), view.time(), 0));
+        }
         QueryInfo query = queries.live(create.query());
         String name = create.query().written();
         if (query == null || query.name().isInternal()) {
@@ -134,9 +149,7 @@ final class SinkDrafts {
                                     ? ""
                                     : "; a sink reads a stream through a query on it"));
         }
-        Sink.Progress start = new Sink.Progress(view.time(), SinkPosition.now(query, view), null);
-        Sink sink = new Sink(
-                create.name(), query.name(), create.target(), view.time(), false, 0, start, null, byKey.size());
+        Sink sink = begin(create, query.name(), SinkPosition.now(query, view));
         if (!sink.canFollow(query)) {
             throw Draft.refusal(
                     ErrorCode.BAD_SQL,
@@ -147,6 +160,11 @@ final class SinkDrafts {
                             : name + ": " + QueryPlan.Latest.GIVES_NO_RESULTS);
         }
         return sink;
+    }
+
+    private Sink begin(Statement.CreateSink create, Name followed, SinkPosition position) {
+        Sink.Progress start = new Sink.Progress(view.time(), position, null);
+        return new Sink(create.name(), followed, create.target(), view.time(), false, 0, start, null, byKey.size());
     }
 
     private void make(Change change) {

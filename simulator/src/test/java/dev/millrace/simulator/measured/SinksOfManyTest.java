@@ -1,0 +1,388 @@
+package dev.millrace.simulator.measured;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.millrace.cluster.view.Sink;
+import dev.millrace.cluster.view.SinkBranches;
+import dev.millrace.cluster.view.Sinks;
+import dev.millrace.records.Limits;
+import dev.millrace.records.Name;
+import dev.millrace.simulator.fleet.Host;
+import dev.millrace.simulator.fleet.Shape;
+import dev.millrace.simulator.fleet.Webhooks;
+import dev.millrace.simulator.fleet.Webhooks.Answer;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a sink of many alarms must do beyond a sink of each. Alarm {@code over_N} raises its one key when meter N reads 0. */
+class SinksOfManyTest {
+    private static final String URL = "http://127.0.0.1/api/v2/alerts";
+    private static final String PAGE =
+            "CREATE OR REPLACE SINK page FROM ALARMS LIKE 'over_%' WITH (connector = 'http', url = '" + URL
+                    + "', format = 'alertmanager', min_firing = '0 seconds');";
+    private static final String HOOK = PAGE.replace("'alertmanager', min_firing = '0 seconds'", "'json'");
+
+    private final Desk desk = new Desk(Shape.ofNodes(3).withHeap(256 << 20), "CREATE STREAM s (m INT, v INT)");
+    private final List<Webhooks.Post> posts = desk.fleet.webhooks().postsTo(URL);
+    private final AlertmanagerModel manager = new AlertmanagerModel();
+    private int postsSeen;
+
+    @Test
+    void exactlyTheRaisedAlarmsFireWithTheirLabelsThoughItsNodeIsKilled() {
+        desk.sql(each(IntStream.range(0, 1000), SinksOfManyTest::alarm) + alarm(0).replace("over_", "under_") + PAGE);
+        run(2000);
+        send(IntStream.range(0, 150), 0);
+        Host first = runner();
+        first.hold();
+        first.machine().kill();
+        run(10_000);
+        first.release();
+        run(10_000);
+        send(IntStream.range(150, 300), 0);
+        run(1000);
+
+        assertThat(firing("alertname")).isEqualTo(texts("over_", IntStream.range(0, 300)));
+        assertThat(firing("team")).isEqualTo(texts("t", IntStream.range(0, 300)));
+        assertThat(posts).as("posts, which carry many alarms each").hasSizeLessThan(30);
+        assertThat(branches().all())
+                .as("the alarms that the log has a cursor for")
+                .hasSize(300);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void alarmsThatAreCreatedLaterAreTakenFromTheirStart(boolean whileItIsPaused) {
+        desk.sql(PAGE + (whileItIsPaused ? "ALTER SINK page PAUSE" : ""));
+        run(12_000);
+        for (int meter = 0; meter < 20; meter++) {
+            desk.sql(alarm(meter));
+            send(IntStream.of(meter), 0);
+            send(IntStream.of(meter), 1);
+        }
+        desk.sql("ALTER SINK page RESUME");
+        run(2000);
+
+        assertThat(alerts().stream().filter(SinksOfManyTest::fires).map(alert -> labelOf(alert, "alertname")))
+                .containsAll(texts("over_", IntStream.range(0, 20)));
+        assertThat(firing("m")).isEmpty();
+    }
+
+    @Test
+    void aKeyThatWasRaisedBeforeTheSinkGoesOnFiringAndTheQuietAlarmsCostNoPost() {
+        desk.sql(each(IntStream.range(0, 50), SinksOfManyTest::alarm));
+        send(IntStream.of(7), 0);
+        desk.sql(PAGE);
+        run(1000);
+        assertThat(firing("m")).containsExactly("7");
+        manager.forget();
+        run(31_000);
+        assertThat(firing("m")).containsExactly("7");
+        assertThat(alerts()).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"off", "ALARMS LIKE 'o%'"})
+    void newLabelsTakeThePlaceOfTheOldWithNoFreshStart(String followed) {
+        String alarm = "CREATE OR REPLACE ALARM off WITH (labels = '%s') ON s PER m RAISE WHEN v = 0;";
+        desk.sql(alarm.formatted("team=north, severity=page") + PAGE.replace("ALARMS LIKE 'over_%'", followed));
+        send(IntStream.of(7), 0);
+        run(2000);
+        assertThat(firing("severity")).containsExactly("page");
+
+        desk.sql("APPLY;" + alarm.formatted("team=south"));
+        run(1000);
+        assertThat(firing("team")).containsExactly("south");
+        assertThat(firing("severity")).isEmpty();
+        assertThat(desk.raised("off").get(0).keys().rowCount()).isOne();
+
+        listAlerts();
+        desk.sql("ALTER SINK page PAUSE;" + alarm.formatted(""));
+        desk.restartFromCheckpoints();
+        desk.sql("ALTER SINK page RESUME");
+        run(5000);
+        assertThat(firing("m")).containsExactly("7");
+        assertThat(firing("team")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {PAGE, "json"})
+    void anAlarmThatIsBehindHoldsUpNoOtherAndIsNamed(String sink) {
+        desk.sql(each(IntStream.range(0, 40), SinksOfManyTest::alarm) + (sink.equals(PAGE) ? PAGE : HOOK));
+        run(2000);
+        desk.fork("over_1");
+        desk.fleet.hosts().forEach(host -> host.machine().setBackgroundWaitMicros(100_000_000));
+        send(IntStream.of(1), 0);
+        for (int meter = 2; meter < 20; meter++) {
+            if (meter == 10) {
+                runner().machine().kill();
+                run(10_000);
+            }
+            send(IntStream.of(meter), 0);
+            run(300);
+            assertThat(raisesHeard()).contains("over_" + meter).doesNotContain("over_1");
+            run(4000);
+        }
+        assertThat(desk.view(0).sinks().problems())
+                .singleElement()
+                .asString()
+                .contains("is behind", "results of over_1 from");
+
+        desk.fleet.hosts().forEach(host -> host.machine().setBackgroundWaitMicros(0));
+        run(120_000);
+        assertThat(raisesHeard()).contains("over_1");
+        assertThat(desk.view(0).sinks().problems()).isEmpty();
+    }
+
+    @Test
+    void oneThatHasStoppedHoldsUpNoOtherAndItsTeamIsTold() {
+        desk.sql(each(IntStream.range(0, 10), SinksOfManyTest::alarm) + PAGE);
+        send(IntStream.of(1), 0);
+        run(1000);
+        desk.stop("over_1");
+        run(5000);
+        passPostsOn();
+        manager.forget();
+        send(IntStream.of(2), 0);
+        run(300);
+        assertThat(firing("m")).contains("2");
+
+        run(70_000);
+        assertThat(firing("m")).containsOnly("1", "2");
+        assertThat(alerts())
+                .filteredOn(alert -> "stopped".equals(labelOf(alert, "cause")))
+                .isNotEmpty()
+                .allMatch(alert -> "over_1".equals(labelOf(alert, "alarm")) && "t1".equals(labelOf(alert, "team")));
+        assertThat(desk.view(0).sinks().problems()).isEmpty();
+    }
+
+    @Test
+    void aRaiseThatWaitedIsSentThoughItsAlarmIsDroppedMeanwhile() {
+        desk.sql(alarm(1));
+        desk.sql(PAGE);
+        run(15_000);
+        desk.sql("ALTER SINK page PAUSE");
+        send(IntStream.of(1), 0);
+        desk.sql("DROP ALARM over_1; ALTER SINK page RESUME");
+        run(2000);
+        assertThat(firing("alertname")).containsExactly("over_1");
+    }
+
+    @Test
+    void alarmsOnAllClocksShareOneSinkAndNoneIsSentTwice() {
+        desk.sql("CREATE STREAM old (ts TIMESTAMP, m INT, v INT, WATERMARK FOR ts AS ts - INTERVAL '1' SECOND);"
+                + "CREATE ALARM over_old ON TUMBLE(old, ts, INTERVAL '1' SECOND) PER m RAISE WHEN MIN(v) = 0;"
+                + alarm(1) + "CREATE ALARM over_count ON RAISED(over_1) RAISE WHEN COUNT(*) > 0;" + HOOK);
+        long past = Desk.at("2020-01-01T00:00:00Z");
+        for (int step = 0; step < 40; step++) {
+            desk.send("old", null, "{\"ts\":%d,\"m\":1,\"v\":%d}".formatted(past + 1000L * step, step / 4 % 2));
+            if (step % 4 == 0) {
+                send(IntStream.of(1), step / 4 % 2);
+            }
+            if (step % 10 == 9) {
+                desk.sql("ALTER SINK page PAUSE");
+                run(20_000);
+                desk.sql("ALTER SINK page RESUME");
+            }
+            run(2000);
+        }
+        run(5000);
+        for (String name : List.of("over_old", "over_1", "over_count")) {
+            assertThat(changesOf(name))
+                    .as(name)
+                    .isEqualTo(IntStream.range(0, 10)
+                            .mapToObj(n -> n % 2 == 0 ? "raised" : "cleared")
+                            .toList());
+        }
+        assertThat(desk.view(0).sinks().problems()).isEmpty();
+    }
+
+    @Test
+    void lateRowsOfAllItsAlarmsAreOneNotice() {
+        desk.sql("CREATE STREAM t (ts TIMESTAMP, v INT, WATERMARK FOR ts AS accepted_at - INTERVAL '1' SECOND);"
+                + each(IntStream.range(0, 100), n -> "CREATE ALARM over_" + n + " ON t RAISE WHEN v > " + n + ";")
+                + PAGE);
+        run(5000);
+        desk.send("t", null, "{\"ts\":" + (desk.now() - 3000) + ",\"v\":1000}");
+        run(4000);
+        assertThat(firing("alarm")).containsExactly("over_%");
+        assertThat(firing("cause")).containsExactly("late");
+        assertThat(alerts().toString()).contains("and others may have missed a change");
+        assertThat(branches().all()).isEmpty();
+    }
+
+    @Test
+    void resultsThatExpiredUnsentAreToldOfForTheirAlarmAlone() {
+        desk.sql(each(IntStream.range(0, 30), n -> alarm(n).replace("labels", "retention = '5 seconds', labels")) + HOOK
+                + "ALTER SINK page PAUSE");
+        run(2000);
+        send(IntStream.of(3), 0);
+        run(90_000);
+        desk.sql("ALTER SINK page RESUME");
+        run(3000);
+        send(IntStream.of(4), 0);
+        run(15_000);
+
+        assertThat(alerts())
+                .filteredOn(line -> line.containsKey("short"))
+                .map(line -> String.valueOf(line.get("query")))
+                .containsExactly("over_3");
+        assertThat(raisesHeard()).containsExactly("over_4");
+        assertThat(desk.view(0).sinks().problems()).isEmpty();
+    }
+
+    @Test
+    void aPostThatAWebhookAlwaysRefusesHoldsUpOnlyItsAlarm() {
+        desk.sql(each(IntStream.range(0, 10), SinksOfManyTest::alarm) + HOOK);
+        desk.fleet.webhooks().refuseWhen(post -> post.toString().contains("over_1"));
+        send(IntStream.of(1), 0);
+        run(15_000);
+        assertThat(desk.view(0).sinks().problems()).singleElement().asString().contains("is failing");
+        for (int meter = 2; meter < 6; meter++) {
+            send(IntStream.of(meter), 0);
+            run(6000);
+            assertThat(raisesHeard()).contains("over_" + meter);
+        }
+        desk.fleet.webhooks().refuseWhen(post -> false);
+        run(12_000);
+        assertThat(changesOf("over_1")).containsExactly("raised");
+    }
+
+    @Test
+    void namesThatDifferOnlyInCaseAreKeptApartAndAQueryIsNotTaken() {
+        desk.sql(alarm(1) + alarm(2).replace("over_2", "\"OVER_1\"") + "CREATE QUERY over_all AS SELECT m FROM s;"
+                + HOOK);
+        send(IntStream.of(1, 2), 0);
+        run(1000);
+        assertThat(alerts())
+                .map(line -> String.valueOf(line.get("query")))
+                .containsExactlyInAnyOrder("over_1", "OVER_1");
+
+        desk.sql("DROP ALARM over_1");
+        desk.sql("CREATE QUERY over_1 AS SELECT m FROM s");
+        send(IntStream.of(1), 0);
+        run(12_000);
+        assertThat(alerts()).hasSize(3).last().matches(line -> line.containsKey("ends_at"));
+    }
+
+    @Test
+    void anExportReplaysAndTheSinkOutlastsItsAlarms() {
+        desk.sql("APPLY;" + PAGE + alarm(1));
+        String exported = desk.rows("SHOW CREATE ALL").stream()
+                .map(row -> row.get(0) + "\n")
+                .collect(Collectors.joining());
+        assertThat(exported).contains("labels = 'team=t1'", "FROM ALARMS LIKE 'over_%' WITH");
+        long createdAt = sink().createdAt();
+        desk.sql("APPLY PRUNE;" + exported);
+        desk.sql("APPLY PRUNE;" + PAGE);
+        assertThat(sink().createdAt()).isEqualTo(createdAt);
+        assertThat(desk.rows("SHOW SINKS").get(0)).contains("ALARMS LIKE 'over_%'", "running");
+
+        assertThatThrownBy(() -> desk.sql(
+                        each(IntStream.range(0, Limits.SINKS_OF_MANY_ALARMS), n -> PAGE.replace("page", "p" + n))))
+                .hasMessageContaining("past the limit of 32 sinks of many alarms");
+    }
+
+    private static String alarm(int meter) {
+        return "CREATE ALARM over_%1$d WITH (labels = 'team=t%1$d') ON s PER m WHERE m = %1$d RAISE WHEN v = 0;"
+                .formatted(meter);
+    }
+
+    private static String each(IntStream numbers, IntFunction<String> text) {
+        return numbers.mapToObj(text).collect(Collectors.joining());
+    }
+
+    private static Set<String> texts(String prefix, IntStream numbers) {
+        return numbers.mapToObj(number -> prefix + number).collect(Collectors.toSet());
+    }
+
+    private static String labelOf(Map<String, ?> alert, String name) {
+        return alert.get("labels") instanceof Map<?, ?> labels ? Objects.toString(labels.get(name), "") : "";
+    }
+
+    private static boolean fires(Map<String, ?> alert) {
+        return !Objects.equals(alert.get("startsAt"), alert.get("endsAt"));
+    }
+
+    /** The elements of the posts that were taken, leaving out repeats. */
+    private List<Map<String, ?>> alerts() {
+        Set<String> keys = new HashSet<>();
+        List<Map<String, ?>> all = new ArrayList<>();
+        posts.stream()
+                .filter(post -> post.answer() == Answer.TAKES && keys.add(post.key()))
+                .forEach(post -> all.addAll(post.elements()));
+        return all;
+    }
+
+    /** The alarms' names, in either format. */
+    private List<String> raisesHeard() {
+        return alerts().stream()
+                .filter(each -> each.containsKey("rows") || fires(each))
+                .map(each -> each.containsKey("rows") ? String.valueOf(each.get("query")) : labelOf(each, "alertname"))
+                .toList();
+    }
+
+    private List<String> changesOf(String alarm) {
+        return alerts().stream()
+                .filter(line -> alarm.equals(line.get("query")) && line.containsKey("rows"))
+                .flatMap(line -> Webhooks.objectsIn(line.get("rows")).stream())
+                .map(row -> String.valueOf(row.get("alarm")))
+                .toList();
+    }
+
+    private void send(IntStream meters, int volts) {
+        desk.send(null, each(meters, meter -> "{\"m\":" + meter + ",\"v\":" + volts + "}\n"));
+    }
+
+    private Sink sink() {
+        return Objects.requireNonNull(desk.view(0).sinks().get(Name.unquoted("page")));
+    }
+
+    private SinkBranches branches() {
+        return desk.view(0).sinks().branchesOf(sink());
+    }
+
+    private Host runner() {
+        String address = Sinks.runnerOf(sink(), desk.view(0).sinks().runners());
+        return desk.fleet.hosts().stream()
+                .filter(host -> host.address().equals(address))
+                .findAny()
+                .orElseThrow();
+    }
+
+    private void listAlerts() {
+        desk.fleet
+                .webhooks()
+                .listAlertsWith(
+                        () -> {
+                            passPostsOn();
+                            return manager.listing(desk.now());
+                        },
+                        500);
+    }
+
+    private void run(long ms) {
+        desk.world.runFor(ms);
+    }
+
+    private void passPostsOn() {
+        for (; postsSeen < posts.size(); postsSeen++) {
+            manager.take(posts.get(postsSeen), posts.get(postsSeen).at());
+        }
+    }
+
+    private Set<String> firing(String label) {
+        passPostsOn();
+        return manager.firing(label, desk.now());
+    }
+}
