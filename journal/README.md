@@ -151,6 +151,7 @@ Each file records one design decision: the problem, what was tried and measured,
 - [sinks](sinks.md): Sinks
 - [sinks-of-many-alarms](sinks-of-many-alarms.md): One sink for many alarms, and labels
 - [soak-and-second-check](soak-and-second-check.md): A soak for containment, and the promises checked again
+- [sorted-values](sorted-values.md): Keeping the values of percentiles sorted
 - [spare-replicas](spare-replicas.md): Spare replicas still compute every window
 - [splitting-shards](splitting-shards.md): Splitting shards
 - [sql-compiler](sql-compiler.md): Compiling SQL: a small ANTLR grammar, one statement at a time

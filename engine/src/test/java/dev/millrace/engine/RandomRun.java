@@ -65,6 +65,9 @@ final class RandomRun {
     private final long[] offsets = new long[8];
     private long endOfTime = START;
 
+    /** When the log begins {@link Edition#NINTH}. */
+    private long ninthAt = Long.MIN_VALUE;
+
     RandomRun(long seed, WindowLimits limits) {
         this(seed, limits, SweepRules.USUAL);
     }
@@ -73,6 +76,11 @@ final class RandomRun {
         this.sweepRules = sweepRules;
         random = new Random(seed);
         this.limits = limits;
+    }
+
+    RandomRun upgradedAfter(long ms) {
+        ninthAt = START + ms;
+        return this;
     }
 
     /** Returns the time through which all windows were asked for. */
@@ -114,6 +122,9 @@ final class RandomRun {
     /** The fixed limits hold only where a test has set them, as they do in a replay of release 0.1.0. */
     private WindowShard newShard(Lane lane) {
         WindowShard shard = new TwoClockShard(lane, KeyRange.ALL, limits);
+        if (ninthAt != Long.MIN_VALUE) {
+            shard.changeRulesAt(Edition.NINTH, ninthAt);
+        }
         if (!limits.equals(WindowLimits.DEFAULT)) {
             shard.changeRulesAt(Edition.SECOND, RuleChange.NOT_YET);
         }
@@ -282,7 +293,7 @@ final class RandomRun {
             }
             Window.collect(shard.advanceTo(time), windows);
             shard.stops().forEach(stop -> stoppedAt.put(stop.queryId(), stop.at()));
-            if (random.nextInt(10) == 0) {
+            if (random.nextInt(10) == 0 && mayRestoreAt(time)) {
                 Bytes checkpoint = shard.checkpoint();
                 Map<Long, Long> faults = shard.arithmeticFaults();
                 shard = newShard(lane);
@@ -292,6 +303,11 @@ final class RandomRun {
                 shard.restore(checkpoint);
                 assertThat(shard.arithmeticFaults()).isEqualTo(faults);
             }
+        }
+
+        /** Not for a while after an upgrade, so that a change of form can also run its course. */
+        private boolean mayRestoreAt(long time) {
+            return ninthAt == Long.MIN_VALUE || time < ninthAt + 300 || time > ninthAt + 4000;
         }
 
         private void tell(Change change) {

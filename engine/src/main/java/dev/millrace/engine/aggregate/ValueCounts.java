@@ -24,7 +24,7 @@ public final class ValueCounts {
     private final long[] counts;
 
     /** Where each group's values begin, and then where the last one's end. */
-    private final IntArrayList starts = new IntArrayList(2);
+    private final IntArrayList starts;
 
     private Set<String> texts = Set.of();
     private int size;
@@ -35,6 +35,15 @@ public final class ValueCounts {
         this.type = type;
         numbers = new long[type == ColumnType.VARCHAR ? 0 : most];
         counts = new long[numbers.length];
+        starts = new IntArrayList(2);
+    }
+
+    /** Of groups that have all ended. It reads the arrays, and copies nothing. */
+    public ValueCounts(ColumnType type, long[] numbers, long[] runningCounts, IntArrayList starts) {
+        this.type = type;
+        this.numbers = numbers;
+        counts = runningCounts;
+        this.starts = starts;
     }
 
     /** Ends the group before, if there is one. */

@@ -87,6 +87,20 @@ public final class GroupKeys {
         return at;
     }
 
+    /** The ordered long that starts at {@code from}, in a key that ends at {@code end} and may have lost the zeros at its end. */
+    static long numberAt(byte[] key, int from, int end) {
+        int tag = key[from] & 0xFF;
+        int length = tag < ZERO ? ZERO - 1 - tag : tag - ZERO;
+        long bytes = prefixOf(key, from + 1, Math.min(length, end - from - 1));
+        long sign = tag < ZERO && length < Long.BYTES ? -1L << (length * Byte.SIZE) : 0;
+        return sign | (length == 0 ? 0 : bytes >>> ((Long.BYTES - length) * Byte.SIZE));
+    }
+
+    /** As for {@link #numberAt}. */
+    static boolean isNullAt(byte[] key, int from, int end) {
+        return from == end || key[from] == NULL;
+    }
+
     /** So many of a key's values from this one on, or as many as it has. It may have lost the zeros at its end. */
     public static Bytes values(Bytes key, int first, int count) {
         int from = skip(key, 0, first);

@@ -27,6 +27,8 @@ public final class GroupScratch {
     /** For the totals of a window that are read once. */
     final Suffix suffix = new Suffix();
 
+    final FineRun fineRun = new FineRun();
+
     private final Cells spare = new Cells(0);
     private final int[] fromCells = new int[Tile.SLOTS];
     private final int[] intoCells = new int[Tile.SLOTS];

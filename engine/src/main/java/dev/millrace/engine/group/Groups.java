@@ -45,12 +45,17 @@ public class Groups extends GroupRecords {
         coverAllTiles();
         int begun = 0;
         for (int i = 0; i < count; i++) {
-            int group = groups[i];
-            begun += (int) (~filled[group / Tile.SLOTS] >>> group) & 1;
-            filled[group / Tile.SLOTS] |= 1L << group;
-            groups[i] = cellOf(group);
+            begun += noteRows(groups[i]);
+            groups[i] = cellOf(groups[i]);
         }
         layout.mergeWritten(cells, groups, count, this);
+        return begun;
+    }
+
+    /** The group has rows. Returns 1 if it had none before, and otherwise 0. Its tile is {@linkplain #coverAllTiles covered}. */
+    final int noteRows(int group) {
+        int begun = (int) (~filled[group / Tile.SLOTS] >>> group) & 1;
+        filled[group / Tile.SLOTS] |= 1L << group;
         return begun;
     }
 

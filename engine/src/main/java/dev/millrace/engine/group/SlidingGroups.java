@@ -35,7 +35,7 @@ public class SlidingGroups extends Groups {
 
     private @Nullable PaneStack[] stacks = NO_STACKS;
     private long stackBytes;
-    private final Sliding sliding;
+    final Sliding sliding;
     private long tidiedAt = NEVER;
     private @Nullable Suffix suffixes;
     private long suffixBytes;
@@ -51,6 +51,11 @@ public class SlidingGroups extends Groups {
     @Override
     public long retainedBytes() {
         return super.retainedBytes() + OWN_BYTES + (long) Integer.BYTES * stacks.length + stackBytes + suffixBytes;
+    }
+
+    /** No pane is later. */
+    public final long newestTime() {
+        return Math.max(paneTime, stackedTime);
     }
 
     /** Whether it pays to {@link #prepareSince} ahead of a window's end. */
@@ -145,6 +150,16 @@ public class SlidingGroups extends Groups {
                 putStack(tile, stack, stackedTime);
             }
         }
+    }
+
+    /** Comes before each window that closes, and does as {@link #tidy} does. */
+    public void beginClosing(long end, boolean thins, GroupScratch scratch) {
+        tidy(end, thins, scratch);
+    }
+
+    /** As how many groups the reading of a window counts. */
+    public int weight() {
+        return size();
     }
 
     /** Drops the groups that have no rows in a window which holds all the others, once they are many. */

@@ -20,7 +20,7 @@ final class PaneCommons {
     final WindowWriter writer;
 
     /** Of the windows that are closing now, those that several queries may read. */
-    final Map<KeyedState.Span, Rollup.Rolled> rolled = new LinkedHashMap<>();
+    final Map<KeptValues.Span, Rollup.Rolled> rolled = new LinkedHashMap<>();
 
     final Interner<Set<WindowGrid>, Grids> grids = new Interner<>();
 

@@ -2,10 +2,12 @@ package dev.millrace.engine.window;
 
 import dev.millrace.engine.aggregate.Arguments;
 import dev.millrace.engine.aggregate.CellLayout;
+import dev.millrace.engine.aggregate.Cells;
 import dev.millrace.engine.aggregate.ValueCounts;
 import dev.millrace.engine.group.GroupKeys;
 import dev.millrace.engine.group.GroupRecords;
 import dev.millrace.engine.group.Groups;
+import dev.millrace.engine.group.ValueGroups;
 import dev.millrace.engine.group.WindowGroups;
 import dev.millrace.engine.sharing.FoldShape;
 import dev.millrace.records.ColumnType;
@@ -20,9 +22,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives COUNT(DISTINCT) and the percentiles. Their fold keeps <em>fine</em> groups, whose keys are the query's and then
- * these aggregates' arguments, so sliding, merging, limits and checkpoints need nothing new. When a window closes, this
- * merges the fine groups into the query's own. Each of those gets its extra aggregates as the one value of an extra MAX.
+ * Gives COUNT(DISTINCT) and the percentiles. Their fold makes <em>fine</em> groups, whose keys are the query's and then these
+ * aggregates' arguments, and {@link KeptValues} keeps them. When a window closes, each of the query's own groups gets its extra
+ * aggregates as the one value of an extra MAX.
  */
 final class Rollup {
     private static final int[] FIRST_ROW = {0};
@@ -55,6 +57,13 @@ final class Rollup {
                             : List.of(new GroupRows.Finisher(Aggregate.Kind.COUNT, count, ColumnType.BIGINT)));
             return new Shape(fine, plan.keys().size(), summaries);
         }
+
+        ValueGroups.Shape ofValues() {
+            return new ValueGroups.Shape(
+                    keyCount,
+                    fine.keyTypes().subList(keyCount, fine.keyTypes().size()),
+                    fine.finishers().isEmpty() ? -1 : fine.finishers().get(0).state());
+        }
     }
 
     final GroupRows fine;
@@ -62,6 +71,7 @@ final class Rollup {
     private final GroupBlock block = new GroupBlock();
     private final @Nullable ColumnVector[] keptValues;
     private final int[] rowCells = new int[GroupRows.CAPACITY];
+    private final int[] oneCell = new int[1];
     private final byte[] keyScratch = new byte[Long.BYTES];
     private final Arguments[] results;
 
@@ -69,9 +79,10 @@ final class Rollup {
      * A window of a fold, as some query's own groups, with each group's values in order. Any other query of the fold can make its groups
      * of that.
      *
+     * @param order of the groups by key, unless that is the order of their numbers
      * @param overflows how many sums were too large for their type
      */
-    record Rolled(Rollup maker, Groups coarse, List<ValueCounts> values, int overflows) {}
+    record Rolled(Rollup maker, WindowGroups coarse, int @Nullable [] order, List<ValueCounts> values, int overflows) {}
 
     Rollup(Shape shape, GroupRows fine) {
         this.shape = shape;
@@ -89,7 +100,7 @@ final class Rollup {
      */
     Rolled of(WindowGroups window, int @Nullable [] order, CellLayout layout, StandingQuery query, int rowsInBlock) {
         block.limit = rowsInBlock;
-        Groups coarse = new Groups(layout);
+        Groups coarse = new Groups(fine.layout);
         ValueCounts[] values = new ValueCounts[fine.keyCount() - shape.keyCount];
         Arrays.setAll(values, at -> new ValueCounts(shape.fine.keyTypes().get(shape.keyCount + at), window.count()));
         Bytes coarseKey = Bytes.EMPTY;
@@ -112,29 +123,40 @@ final class Rollup {
                     values[at].add(fine.key(shape.keyCount + at), row, records);
                 }
             }
-            // The coarse layout begins as the fine one does.
             fine.layout.merge(window.totals(), block.cells, rowCells, block.count, coarse);
         }
         fine.release(window.size());
         for (ValueCounts each : values) {
             each.endGroup();
         }
-        return summarise(coarse, List.of(values), layout);
+        return of(coarse.asWindow(), null, List.of(values), layout);
     }
 
     /** The same, from what another query of the fold has made of that window. */
     Rolled of(Rolled other, CellLayout layout) {
-        if (other.maker.equals(this)) {
-            return other;
+        return other.maker.equals(this) ? other : of(other.coarse, other.order, other.values, layout);
+    }
+
+    /** The same, from the query's own groups, and the values of those that have rows, in order. It shares their keys. */
+    Rolled of(WindowGroups window, int @Nullable [] order, List<ValueCounts> values, CellLayout layout) {
+        block.limit = GroupRows.CAPACITY;
+        WindowGroups coarse = new WindowGroups(
+                window.keys(),
+                new Cells(Math.multiplyExact(window.size(), layout.wordCount())),
+                0,
+                layout.wordCount(),
+                window.filled().clone());
+        int overflows = 0;
+        for (int next = 0, place = 0; next < window.size(); place += block.count) {
+            next = block.fill(window, order, next, window.size());
+            for (int row = 0; row < block.count; row++) {
+                block.cells[row] = window.cellOf(block.groups[row]);
+                rowCells[row] = coarse.cellOf(block.groups[row]);
+            }
+            fine.layout.merge(window.totals(), block.cells, rowCells, block.count, coarse.totals());
+            overflows += summariseBlock(place, values, layout, coarse.totals());
         }
-        Groups coarse = new Groups(layout);
-        WindowGroups theirs = other.coarse.asWindow();
-        for (int group = 0; group < theirs.size(); group++) {
-            block.cells[0] = theirs.cellOf(group);
-            rowCells[0] = coarse.fill(theirs.keys().key(group, keyScratch));
-            fine.layout.merge(theirs.totals(), block.cells, rowCells, 1, coarse);
-        }
-        return summarise(coarse, other.values, layout);
+        return new Rolled(this, coarse, order, values, overflows);
     }
 
     private Bytes coarseKeyOf(GroupRecords keys, int group) {
@@ -143,21 +165,21 @@ final class Rollup {
         return GroupKeys.values(whole.length() < Long.BYTES ? Bytes.of(keyScratch) : whole, 0, shape.keyCount);
     }
 
-    private Rolled summarise(Groups coarse, List<ValueCounts> values, CellLayout layout) {
+    /** The block's first group has this place among the values. Returns how many sums overflowed. */
+    private int summariseBlock(int place, List<ValueCounts> values, CellLayout layout, Cells into) {
         int overflows = 0;
-        WindowGroups window = coarse.asWindow();
-        for (int group = 0; group < window.size(); group++) {
-            rowCells[0] = window.cellOf(group);
-            for (int i = 0; i < results.length; i++) {
-                Summary summary = shape.summaries.get(i);
-                ValueCounts own = values.get(summary.argument);
-                if (own.finish(group, summary.kind, summary.fraction, results[i].values())) {
-                    layout.accumulate(shape.fine.states().size() + i, results[i], FIRST_ROW, rowCells, 1, coarse);
-                } else if (!own.isEmpty(group)) {
+        for (int i = 0; i < results.length; i++) {
+            Summary summary = shape.summaries.get(i);
+            ValueCounts own = values.get(summary.argument);
+            for (int row = 0; row < block.count; row++) {
+                if (own.finish(place + row, summary.kind, summary.fraction, results[i].values())) {
+                    oneCell[0] = rowCells[row];
+                    layout.accumulate(shape.fine.states().size() + i, results[i], FIRST_ROW, oneCell, 1, into);
+                } else if (!own.isEmpty(place + row)) {
                     overflows++;
                 }
             }
         }
-        return new Rolled(this, coarse, values, overflows);
+        return overflows;
     }
 }

@@ -78,7 +78,7 @@ final class WindowWriter {
 
     /** The same for a query that has a {@link Rollup}. */
     boolean write(StandingQuery query, Rollup.Rolled rolled) {
-        return write(query, rolled.coarse().asWindow(), null, rolled.overflows());
+        return write(query, rolled.coarse(), rolled.order(), rolled.overflows());
     }
 
     private boolean write(StandingQuery query, WindowGroups window, int @Nullable [] order, long faults) {
