@@ -8,16 +8,25 @@ import java.util.List;
 import java.util.function.LongSupplier;
 
 /**
- * Says when the leader is to make a tick. Each period has at most one. It comes as soon as that period's round of batches is all there, and
- * waits only a few milliseconds for a sender that is late or has nothing to send.
+ * Says when the leader is to make a tick. A period's tick comes as soon as its round of batches is all there, and waits only a few
+ * milliseconds for a sender that is late or has nothing to send. While the cluster can afford the shortest period, a batch that has missed its
+ * round gets a second tick, so that a stall does not cost a period more than it lasted.
  */
 final class Cadence {
+    private static final long SHORTEST_PERIOD_MS = Topology.TICK_PERIODS_MS.get(0);
+
     /** Half of the shortest period, after which a batch counts for the next round. */
-    private static final long LONGEST_HOLD_MS = Topology.TICK_PERIODS_MS.get(0) / 2;
+    private static final long LONGEST_HOLD_MS = SHORTEST_PERIOD_MS / 2;
+
+    /** One stall often holds up several senders. */
+    private static final long STRAGGLERS_COME_WITHIN_MS = 1;
+
 
     private final LongSupplier periodMs;
     private final Muster muster;
     private long lastArrivalMs;
+    private long lastStragglerMs;
+    private long periodWithTwoTicks;
 
     Cadence(LongSupplier periodMs) {
         this.periodMs = periodMs;
@@ -29,9 +38,45 @@ final class Cadence {
         for (Envelope envelope : envelopes) {
             if (envelope.submission() instanceof Submission.SyncedBatch
                     || envelope.submission() instanceof Submission.StampedBatch) {
-                muster.onBatch(envelope.incarnation(), agreedMs);
+                onBatch(envelope.incarnation(), agreedMs);
             }
         }
+    }
+
+    private void onBatch(int sender, long agreedMs) {
+        boolean isStraggler = periodMs.getAsLong() == SHORTEST_PERIOD_MS
+                && !muster.knows(sender, agreedMs)
+                && periodOf(agreedMs + Muster.LEAD_MS) == periodOf(agreedMs);
+        if (isStraggler) {
+            lastStragglerMs = agreedMs;
+        }
+        if (isStraggler && muster.roundAt(agreedMs) > agreedMs) {
+            muster.expect(sender, agreedMs);
+        } else {
+            muster.onBatch(sender, agreedMs);
+        }
+    }
+
+    boolean isSecondTickDue(long agreedMs, long lastTime) {
+        return untilSecondTickMs(agreedMs, lastTime) == 0;
+    }
+
+    /** Call it for every tick, with the time of the one before. */
+    void onTick(long time, long lastTime) {
+        if (periodOf(time) == periodOf(lastTime)) {
+            periodWithTwoTicks = periodOf(time);
+        }
+    }
+
+    private long untilSecondTickMs(long agreedMs, long lastTime) {
+        boolean mayCome = lastStragglerMs > lastTime
+                && periodOf(agreedMs) == periodOf(lastTime)
+                && periodOf(agreedMs) != periodWithTwoTicks;
+        return mayCome ? Math.max(0, lastStragglerMs + STRAGGLERS_COME_WITHIN_MS - agreedMs) : Long.MAX_VALUE;
+    }
+
+    private static long periodOf(long timeMs) {
+        return Math.floorDiv(timeMs, SHORTEST_PERIOD_MS);
     }
 
     /** How much longer this period's tick waits for its round. */
@@ -48,7 +93,7 @@ final class Cadence {
             return holdMs(agreedMs);
         }
         boolean willHold = muster.roundAt(agreedMs) == agreedMs - pastMs + gapMs && muster.awaitsAny(agreedMs);
-        return gapMs - pastMs + (willHold ? LONGEST_HOLD_MS : 0);
+        return Math.min(gapMs - pastMs + (willHold ? LONGEST_HOLD_MS : 0), untilSecondTickMs(agreedMs, lastTime));
     }
 
     /** A tick has the time at which it was due, or the present time if it carries something that came since. */

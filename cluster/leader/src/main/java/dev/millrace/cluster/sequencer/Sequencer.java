@@ -306,10 +306,12 @@ public final class Sequencer implements Root {
         long periodMs = state.view().tickPeriodMs();
         long agreedMs = agreed.getAsLong();
         long lastTime = lastTime();
-        OptionalLong due =
-                cadence.holdMs(agreedMs) > 0 ? OptionalLong.empty() : timekeeper.due(agreedMs, lastTime, periodMs);
+        OptionalLong due = cadence.isSecondTickDue(agreedMs, lastTime)
+                ? OptionalLong.of(agreedMs)
+                : cadence.holdMs(agreedMs) > 0 ? OptionalLong.empty() : timekeeper.due(agreedMs, lastTime, periodMs);
         due.ifPresent(dueTime -> {
             long time = cadence.timeFor(dueTime, agreedMs);
+            cadence.onTick(time, lastTime);
             long shownMs = agreedClock.shownMs(raft.voters()).orElse(agreedMs);
             propose(raft, time, shownMs, timekeeper.onTick(time, lastTime, agreedMs, shownMs));
             if (stepWitness.confirmsStep(time, shownMs) || agreedClock.isCorrection(agreedMs, shownMs)) {

@@ -9,7 +9,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class CadenceTest {
-    private final Cadence cadence = new Cadence(() -> 10);
+    private long periodMs = 10;
+    private final Cadence cadence = new Cadence(() -> periodMs);
 
     @Test
     void aTickComesAsSoonAsItsRoundIsAllThere() {
@@ -52,11 +53,53 @@ class CadenceTest {
     /** Otherwise the slowest sender would stay a tick behind for good. */
     @Test
     void aBatchThatJustMissedItsTickDoesNotStandInForItsSendersNext() {
+        arrive(1000, 2);
         arrive(1010, 1);
         arrive(1012, 2);
         assertThat(cadence.untilNextMs(1012, 1011, true)).isEqualTo(8);
         arrive(1020, 1);
         assertThat(cadence.holdMs(1020)).isEqualTo(5);
+    }
+
+    @Test
+    void aBatchThatMissedItsRoundGetsASecondTickAndItsSenderIsExpectedInTheNext() {
+        arrive(1010, 1, 2);
+        arrive(1020, 1);
+        cadence.onTick(1025, 1011);
+        arrive(1026, 2);
+        assertThat(cadence.untilNextMs(1026, 1025, true)).isEqualTo(1);
+        assertThat(cadence.isSecondTickDue(1027, 1025)).isTrue();
+        cadence.onTick(1027, 1025);
+        arrive(1030, 1);
+        assertThat(cadence.holdMs(1030)).isEqualTo(5);
+    }
+
+    @Test
+    void aPeriodHasNoThirdTick() {
+        cadence.onTick(1020, 1010);
+        arrive(1021, 1);
+        cadence.onTick(1022, 1020);
+        arrive(1024, 2);
+        assertThat(cadence.isSecondTickDue(1026, 1022)).isFalse();
+    }
+
+    /** Full batches leave at any time, so a cluster at its peak would have twice the ticks. */
+    @Test
+    void aSenderThatMadeItsRoundGetsNoSecondTick() {
+        arrive(1010, 1);
+        arrive(1020, 1);
+        cadence.onTick(1020, 1010);
+        arrive(1023, 1);
+        arrive(1026, 1);
+        assertThat(cadence.isSecondTickDue(1027, 1020)).isFalse();
+    }
+
+    @Test
+    void aClusterThatCannotAffordQuickTicksHasOneInAPeriod() {
+        periodMs = 25;
+        cadence.onTick(1000, 975);
+        arrive(1006, 1);
+        assertThat(cadence.isSecondTickDue(1008, 1000)).isFalse();
     }
 
     @Test

@@ -36,6 +36,18 @@ public final class Muster {
         absent.remove(incarnation);
     }
 
+    /** Whether the sender had a batch in the last round, or has one in this. If not, it was held up, or has been quiet. */
+    public boolean knows(int incarnation, long timeMs) {
+        moveTo(timeMs);
+        return absent.contains(incarnation) || present.contains(incarnation);
+    }
+
+    /** For a batch that came too early to be its sender's part in the nearest round. */
+    public void expect(int incarnation, long timeMs) {
+        moveTo(timeMs);
+        absent.add(incarnation);
+    }
+
     /** Whether anybody is still expected in the round that is nearest. */
     public boolean awaitsAny(long timeMs) {
         moveTo(timeMs);
