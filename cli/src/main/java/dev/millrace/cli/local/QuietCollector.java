@@ -2,46 +2,41 @@ package dev.millrace.cli.local;
 
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
-import java.lang.ref.WeakReference;
 import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Has the young generation collected while no records come. New queries and subscriptions leave much in it that lives on, and the two
- * pauses that copy it are several times as long as others. They would otherwise fall on the first records.
+ * pauses that copy it are several times as long as others. They would otherwise fall on the first records. While records do come, it
+ * keeps pauses from the {@link EndOfSecond}.
  */
 final class QuietCollector {
     private static final long LOOK_GAP_MS = 100;
-    private static final long BUSY_GAP_MS = 1000;
+    private static final long SECOND_MS = 1000;
     /** A node that allocates less between two looks is idle. */
     private static final long IDLE_BYTES = 3 << 20;
 
     private static final long WORTH_COLLECTING_BYTES = 24 << 20;
     private static final int COLLECTIONS_TO_TENURE = 2;
-    /** Java can be asked only for a full collection, which is far longer. So garbage brings a young one on, up to this much. */
-    private static final long MOST_GARBAGE_BYTES = 1 << 30;
-
-    private static final int PIECE_BYTES = 256 << 10;
-
     private final BooleanSupplier seesRecords;
-    private final boolean hasEden = ManagementFactory.getMemoryPoolMXBeans().stream()
-            .anyMatch(pool -> pool.getName().contains("Eden"));
-
-    /** The compiler would leave out an array that went nowhere. */
-    private final AtomicReference<byte[]> garbage = new AtomicReference<>();
-
+    private final @Nullable Eden eden = Eden.ofProcess().orElse(null);
+    private final EndOfSecond endOfSecond = new EndOfSecond();
     private long unsettledBytes;
 
     QuietCollector(BooleanSupplier seesRecords) {
         this.seesRecords = seesRecords;
     }
 
-    /** Takes up to a second. */
+    /** Takes about a second at most. */
     void watchAWhile() {
-        if (!hasEden || seesRecords.getAsBoolean()) {
+        if (eden == null) {
+            Machine.pause(SECOND_MS);
+            return;
+        }
+        if (seesRecords.getAsBoolean()) {
             unsettledBytes = 0;
-            Machine.pause(BUSY_GAP_MS);
+            passEndOfSecond(eden);
             return;
         }
         long before = allocatedBytes();
@@ -52,20 +47,22 @@ final class QuietCollector {
         } else if (unsettledBytes >= WORTH_COLLECTING_BYTES) {
             unsettledBytes = 0;
             for (int done = 0; done < COLLECTIONS_TO_TENURE; done++) {
-                fillEden();
+                eden.collectUnless(seesRecords);
                 // Back to back, the two would be one long stall to the other nodes.
                 Machine.pause(LOOK_GAP_MS);
             }
         }
     }
 
-    private void fillEden() {
-        WeakReference<Object> untilCollected = new WeakReference<>(new Object());
-        for (long made = 0;
-                made < MOST_GARBAGE_BYTES && !untilCollected.refersTo(null) && !seesRecords.getAsBoolean();
-                made += PIECE_BYTES) {
-            garbage.set(new byte[PIECE_BYTES]);
+    private void passEndOfSecond(Eden young) {
+        Machine.pause(SECOND_MS - Math.floorMod(System.currentTimeMillis() + EndOfSecond.BEGINS_BEFORE_MS, SECOND_MS));
+        long endsAtMs = System.currentTimeMillis() + EndOfSecond.BEGINS_BEFORE_MS + EndOfSecond.LASTS_AFTER_MS;
+        if (endOfSecond.needsCollection(young.usage())) {
+            young.collectUnless(() -> false);
         }
+        long usedBefore = young.usage().getUsed();
+        Machine.pause(Math.max(0, Math.min(SECOND_MS, endsAtMs - System.currentTimeMillis())));
+        endOfSecond.onPassed(usedBefore, young.usage().getUsed());
     }
 
     /** By the threads that still run. */
