@@ -111,6 +111,7 @@ final class FoldLine {
                 budget.ordersFor(job, job == null ? scope : job.scope(), closedThrough),
                 partial -> node.environment().loop().execute(() -> to.accept(partial)));
         task.presentTime = view.time();
+        task.tickPeriodMs = view.tickPeriodMs();
         task.sending = sending();
         return task;
     }

@@ -47,7 +47,7 @@ final class FoldTask {
     enum Sending {
         /** At no other time, since the cores have no time for more partials. */
         SPARING,
-        /** When they hold much work, and the bulk of a large one just before the end. */
+        /** When they hold much work, the bulk of a large one just before the end, and the rest at the last tick before it. */
         EARLY,
         /** The same, but the bulk of a whole second goes where the tail begins that {@link Shadows} fold too. */
         SHADOWED,
@@ -73,6 +73,9 @@ final class FoldTask {
     /** The time of the node's newest tick when the loop handed the task over. The batches are older if the node is behind. */
     long presentTime;
 
+    /** The tick that ends an epoch has no records in it, so a partial is whole at the tick before. */
+    long tickPeriodMs;
+
     Sending sending = Sending.EARLY;
 
     private final List<Input> inputs;
@@ -95,6 +98,11 @@ final class FoldTask {
     boolean advance(Workbench bench, long work) {
         MegaGraph graph = bench.graph;
         graph.limitTo(orders.limits());
+        if (next == 0 && pass == null && !inputs.isEmpty() && !orders.spare()) {
+            // Windows wait for these, and the batches add nothing to them.
+            long through = Math.min(orders.closedThrough(), inputs.get(0).ref().acceptedAt());
+            finish(bench, partial -> partial.name.dueAt() <= through);
+        }
         for (long began = graph.work(); next < inputs.size(); ) {
             long before = graph.work();
             if (before - began >= work) {
@@ -192,7 +200,9 @@ final class FoldTask {
         long leftMs = partial.name.dueAt() - Math.max(presentTime, input.ref().acceptedAt() + 1);
         return (sending == Sending.EARLY || sending == Sending.SHADOWED)
                 && leftMs > 0
-                && ((next == inputs.size() && !hasTail(partial.lane) && bench.takeTurnToGoAhead(partial, leftMs))
+                && ((next == inputs.size()
+                                && !hasTail(partial.lane)
+                                && (bench.takeTurnToGoAhead(partial, leftMs) || leftMs <= tickPeriodMs))
                         || bench.isWorthSending(partial, leftMs));
     }
 

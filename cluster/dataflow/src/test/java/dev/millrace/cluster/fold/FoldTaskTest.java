@@ -40,6 +40,7 @@ class FoldTaskTest {
     private long queryCount;
     private long nextKey;
     private long presentTime;
+    private long tickPeriodMs;
     private FoldTask.Sending sending = FoldTask.Sending.EARLY;
 
     @Test
@@ -149,6 +150,25 @@ class FoldTaskTest {
     }
 
     @Test
+    void aPartialGoesAtTheLastTickBeforeItsEpochsEnd() {
+        tickPeriodMs = 10;
+        add("SELECT COUNT(*)" + WINDOWS);
+        run(false, SECOND + 981, batch(980, 10));
+        assertThat(summary()).noneMatch(partial -> partial.startsWith("WHOLE"));
+
+        run(false, SECOND + 991, batch(990, 10));
+        assertThat(summary()).contains("WHOLE_SECONDS [980, 990]");
+    }
+
+    @Test
+    void whatIsDueGoesBeforeTheNextEpochsBatchesAreFolded() {
+        add("SELECT COUNT(*)" + WINDOWS);
+        run(false, SECOND + 6, batch(5, 10));
+        run(false, SECOND + 1001, batch(1000, 10));
+        assertThat(summary()).containsSubsequence("WHOLE_SECONDS [5]", "ALERTS [1000]");
+    }
+
+    @Test
     void aBatchThatFitsAloneBlamesNobodyForWhatItJoined() {
         add("SELECT k, COUNT(*)" + WINDOWS + ", k");
         FoldTask task = run(false, SECOND + 1000, batch(1, 10_000), batch(2, 30_000));
@@ -193,6 +213,7 @@ class FoldTaskTest {
                 new FoldTask.Orders(Scope.FOUNDING, spare, closedThrough, 0, limits, LIMIT / 2, 0),
                 sent::add);
         task.presentTime = presentTime;
+        task.tickPeriodMs = tickPeriodMs;
         task.sending = sending;
         for (boolean done = false; !done; ) {
             done = task.advance(bench, 1);

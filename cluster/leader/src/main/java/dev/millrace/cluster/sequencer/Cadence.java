@@ -18,6 +18,9 @@ final class Cadence {
     /** Half of the shortest period, after which a batch counts for the next round. */
     private static final long LONGEST_HOLD_MS = SHORTEST_PERIOD_MS / 2;
 
+    /** The epochs of every lane that has long ones end on multiples of this. */
+    private static final long EPOCHS_END_EVERY_MS = 50;
+
     /** One stall often holds up several senders. */
     private static final long STRAGGLERS_COME_WITHIN_MS = 1;
 
@@ -25,6 +28,7 @@ final class Cadence {
     private final LongSupplier periodMs;
     private final Muster muster;
     private long lastArrivalMs;
+    private boolean hasBatches;
     private long lastStragglerMs;
     private long periodWithTwoTicks;
 
@@ -44,6 +48,7 @@ final class Cadence {
     }
 
     private void onBatch(int sender, long agreedMs) {
+        hasBatches = true;
         boolean isStraggler = periodMs.getAsLong() == SHORTEST_PERIOD_MS
                 && !muster.knows(sender, agreedMs)
                 && periodOf(agreedMs + Muster.LEAD_MS) == periodOf(agreedMs);
@@ -63,6 +68,7 @@ final class Cadence {
 
     /** Call it for every tick, with the time of the one before. */
     void onTick(long time, long lastTime) {
+        hasBatches = false;
         if (periodOf(time) == periodOf(lastTime)) {
             periodWithTwoTicks = periodOf(time);
         }
@@ -81,8 +87,16 @@ final class Cadence {
 
     /** How much longer this period's tick waits for its round. */
     long holdMs(long agreedMs) {
-        long leftMs = LONGEST_HOLD_MS - Math.floorMod(agreedMs, periodMs.getAsLong());
-        return leftMs > 0 && muster.awaitsAny(agreedMs) ? leftMs : 0;
+        long pastMs = Math.floorMod(agreedMs, periodMs.getAsLong());
+        return Math.max(0, (muster.awaitsAny(agreedMs) ? LONGEST_HOLD_MS : leastDelayMs(agreedMs - pastMs)) - pastMs);
+    }
+
+    /**
+     * A tick stamps its records a millisecond before its time. Where epochs may end, that is to be in the next one. The nodes can then finish
+     * their partials at the tick before, and windows close as soon as this one comes.
+     */
+    private long leastDelayMs(long roundTime) {
+        return roundTime % EPOCHS_END_EVERY_MS == 0 && hasBatches ? 1 : 0;
     }
 
     /** A tick costs every node something, so between the idle ones there is one only if it has something to do. Ask again after each arrival. */
@@ -93,11 +107,11 @@ final class Cadence {
             return holdMs(agreedMs);
         }
         boolean willHold = muster.roundAt(agreedMs) == agreedMs - pastMs + gapMs && muster.awaitsAny(agreedMs);
-        return Math.min(gapMs - pastMs + (willHold ? LONGEST_HOLD_MS : 0), untilSecondTickMs(agreedMs, lastTime));
+        return Math.min(gapMs - pastMs + (willHold ? LONGEST_HOLD_MS : leastDelayMs(agreedMs - pastMs + gapMs)), untilSecondTickMs(agreedMs, lastTime));
     }
 
     /** A tick has the time at which it was due, or the present time if it carries something that came since. */
     long timeFor(long dueTime, long agreedMs) {
-        return lastArrivalMs >= dueTime ? Math.max(dueTime, agreedMs) : dueTime;
+        return lastArrivalMs >= dueTime ? Math.max(dueTime, agreedMs) : Math.min(dueTime + leastDelayMs(dueTime), Math.max(dueTime, agreedMs));
     }
 }

@@ -35,9 +35,22 @@ class CadenceTest {
 
     @Test
     void anEarlyRoundWaitsForItsTimeSoThatTheTickClosesWindows() {
+        arrive(980, 1, 2);
+        arrive(989, 1, 2);
+        assertThat(cadence.untilNextMs(989, 981, true)).isEqualTo(1);
+    }
+
+    @Test
+    void whereEpochsEndATicksRecordsAreInTheNextOne() {
         arrive(990, 1, 2);
         arrive(999, 1, 2);
-        assertThat(cadence.untilNextMs(999, 991, true)).isEqualTo(1);
+        assertThat(cadence.untilNextMs(999, 991, true)).isEqualTo(2);
+        assertThat(cadence.holdMs(1000)).isEqualTo(1);
+        assertThat(cadence.timeFor(1000, 1001)).isEqualTo(1001);
+
+        cadence.onTick(1001, 991);
+        assertThat(cadence.holdMs(1050)).as("with no records").isZero();
+        assertThat(cadence.timeFor(1050, 1051)).isEqualTo(1050);
     }
 
     @Test
