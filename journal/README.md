@@ -41,6 +41,7 @@ Each file records one design decision: the problem, what was tried and measured,
 - [disk-account](disk-account.md): The disk account
 - [draining](draining.md): Refusing a drain
 - [earlier-figures](earlier-figures.md): Figures of earlier builds
+- [the-end-of-a-second](the-end-of-a-second.md): What a result waits for on three quiet nodes
 - [engine-speed](engine-speed.md): The engine's speed on one thread
 - [epochs-and-coverage](epochs-and-coverage.md): Fixed epochs for coverage, and spares that may hold many batches
 - [exact-sums](exact-sums.md): Exact sums: two doubles and a spill

@@ -24,7 +24,6 @@ final class Cadence {
     /** One stall often holds up several senders. */
     private static final long STRAGGLERS_COME_WITHIN_MS = 1;
 
-
     private final LongSupplier periodMs;
     private final Muster muster;
     private long lastArrivalMs;
@@ -107,11 +106,15 @@ final class Cadence {
             return holdMs(agreedMs);
         }
         boolean willHold = muster.roundAt(agreedMs) == agreedMs - pastMs + gapMs && muster.awaitsAny(agreedMs);
-        return Math.min(gapMs - pastMs + (willHold ? LONGEST_HOLD_MS : leastDelayMs(agreedMs - pastMs + gapMs)), untilSecondTickMs(agreedMs, lastTime));
+        return Math.min(
+                gapMs - pastMs + (willHold ? LONGEST_HOLD_MS : leastDelayMs(agreedMs - pastMs + gapMs)),
+                untilSecondTickMs(agreedMs, lastTime));
     }
 
     /** A tick has the time at which it was due, or the present time if it carries something that came since. */
     long timeFor(long dueTime, long agreedMs) {
-        return lastArrivalMs >= dueTime ? Math.max(dueTime, agreedMs) : Math.min(dueTime + leastDelayMs(dueTime), Math.max(dueTime, agreedMs));
+        return lastArrivalMs >= dueTime
+                ? Math.max(dueTime, agreedMs)
+                : Math.min(dueTime + leastDelayMs(dueTime), Math.max(dueTime, agreedMs));
     }
 }
