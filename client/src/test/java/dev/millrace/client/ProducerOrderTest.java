@@ -113,6 +113,31 @@ class ProducerOrderTest {
     }
 
     @Test
+    void thoseBehindOneThatCameOutOfOrderFollowItAgainBeforeTheyAreRefused() throws Exception {
+        try (FakeCluster cluster = new FakeCluster(1)) {
+            Producer producer = cluster.client.producer("s", ORDERED);
+            List<CompletableFuture<Ack>> acks = send(producer, 4);
+            List<Received> first = take(cluster, 4);
+            first.get(0).ack();
+            acks.get(0).get();
+            first.get(1).refuse(ErrorCode.OUT_OF_ORDER);
+
+            List<Received> again = take(cluster, 3);
+            assertThat(again).extracting(Received::sequence).containsExactly(1L, 2L, 3L);
+            assertThat(again).extracting(each -> each.header(AFTER)).containsExactly(null, "1", "2");
+
+            first.get(2).refuse(ErrorCode.OUT_OF_ORDER);
+            first.get(3).refuse(ErrorCode.OUT_OF_ORDER);
+            for (Received request : again) {
+                request.ack();
+            }
+            acks.get(3).get();
+            send(producer, 1);
+            assertThat(cluster.next().sequence()).isEqualTo(4);
+        }
+    }
+
+    @Test
     void aRequestThatFailsForGoodLeavesTheChain() throws Exception {
         try (FakeCluster cluster = new FakeCluster(1)) {
             send(cluster.client.producer("s", ORDERED), 3);

@@ -112,6 +112,22 @@ final class Call {
     void onPredecessorChanged() {
         if (awaitsPredecessor) {
             onTimer();
+        } else if (!open.isEmpty() && finalRefusal == null && !reply.isDone()) {
+            followAgain(open.get(open.size() - 1));
+        }
+    }
+
+    /**
+     * An attempt behind one that came out of order will be refused too, so it does not wait to hear that. Otherwise the next request would follow
+     * it meanwhile, and a producer that sends faster than replies come would have every request refused once, for good.
+     */
+    private void followAgain(Attempt latest) {
+        Call before = predecessor();
+        Attempt lead = latest.lead;
+        Attempt newLead = before == null ? null : before.attemptAt(latest.node);
+        if (lead != null && lead.isOutOfOrder && newLead != null && !newLead.isOutOfOrder) {
+            latest.isOutOfOrder = true;
+            sendTo(latest.node);
         }
     }
 
@@ -344,10 +360,11 @@ final class Call {
                         Dispatcher.nowMs());
     }
 
+    /** The newest, if there are several. */
     private @Nullable Attempt attemptAt(Node node) {
-        for (Attempt attempt : open) {
-            if (attempt.node == node) {
-                return attempt;
+        for (int at = open.size() - 1; at >= 0; at--) {
+            if (open.get(at).node == node) {
+                return open.get(at);
             }
         }
         return null;
@@ -365,7 +382,8 @@ final class Call {
             mayBeApplied |= refusal.error().leavesDoubt();
             onTimer();
         } else if (lead != null && refusal.error().code() == ErrorCode.OUT_OF_ORDER) {
-            falseLead = lead;
+            falseLead = attempt.isOutOfOrder ? falseLead : lead;
+            attempt.isOutOfOrder = true;
             onTimer();
         } else if (refusal.isBackpressure()) {
             onBackpressure(attempt, refusal.error());
@@ -476,6 +494,9 @@ final class Call {
 
         /** It is then sent even if another node has answered, or this one would hold its follower back to wait for it. */
         private boolean isFollowed;
+
+        /** It was refused for that, or follows one that was. */
+        private boolean isOutOfOrder;
 
         Attempt(Node node, Request sent, @Nullable Attempt lead) {
             super(node, sent.by(habits()));
