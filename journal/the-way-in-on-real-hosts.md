@@ -5,3 +5,5 @@
 On [48 and 300 machines](races-on-real-hosts.md), two thirds of a result's delay was its second's slowest request, and the worst seconds had acks of 1 to 2 s that no node's trace explained. One machine does not show them.
 Where do those requests wait: in the driver, on the network, or at a node? What is the least delay that these hosts allow, by a bare echo? And is 0.6.0 better or worse than 0.5.0 on the same hosts?
 48 two-core machines are the smallest fleet that has shown it.
+
+The first runs showed each of three drivers' tunnels at a full core, and the slow requests in the 200 ms after each whole second. So a second fleet asks what is left with ten drivers, which messages the nodes send, and what each race gains alone.
