@@ -10,6 +10,7 @@ import dev.millrace.cluster.consensus.Consensus;
 import dev.millrace.cluster.consensus.RaftConsensus;
 import dev.millrace.cluster.control.Controllers;
 import dev.millrace.cluster.control.Starvation;
+import dev.millrace.cluster.control.StolenTime;
 import dev.millrace.cluster.definitions.Outdated;
 import dev.millrace.cluster.definitions.SqlRequests;
 import dev.millrace.cluster.delivery.Delivery;
@@ -100,6 +101,7 @@ final class Parts {
         ticks = new TickLink(environment, messenger, sequencer, options.join());
         ticks.addListener(new LevelWatch(environment, messenger, ticks.view()));
         ticks.addListener(new Starvation(environment, messenger, ticks.view()));
+        ticks.addListener(new StolenTime(environment.clock(), messenger, ticks));
         Starts starts = new Starts(environment, messenger, ticks.view(), ticks.startId());
         log = new Log(environment, messenger, ticks);
         Transfers transfers = new Transfers(environment, messenger);

@@ -32,8 +32,8 @@ final class StaleSignals implements Router {
     }
 
     @Override
-    public boolean isCrowded() {
-        return rule.isCrowded();
+    public @Nullable Motive motiveToSendAway(Job job) {
+        return rule.motiveToSendAway(job);
     }
 
     @Override

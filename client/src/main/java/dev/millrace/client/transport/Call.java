@@ -35,6 +35,9 @@ final class Call {
     /** A producer with more than this under way is behind, and copying them all would not help it. */
     private static final int MOST_RACED_TOGETHER = 32;
 
+    /** The cluster moves a producer about once a second at most, and at first there is no budget for the copies that go along. */
+    private static final long MOST_BYTES_OF_A_FREE_MOVE = 64 << 10;
+
     /** Checking and copying a body takes about this part of its allowance. */
     private static final int ALLOWANCES_IN_A_RACE = 4;
 
@@ -289,7 +292,8 @@ final class Call {
                 || !lacking.getFirst().mayGoTo(rival)
                 || rival.health() != Node.Health.WELL
                 || rival.backlogMs() > RaceBudget.MOST_BACKLOG_OF_A_REFUGE_MS
-                || !dispatcher.raceBudget().tryToSpend(lacking.size(), bytes)) {
+                || !((route.isMovingTo(rival) && bytes <= MOST_BYTES_OF_A_FREE_MOVE)
+                        || dispatcher.raceBudget().tryToSpend(lacking.size(), bytes))) {
             return false;
         }
         lacking.forEach(call -> call.awaitsPredecessor = false);

@@ -22,6 +22,9 @@ public final class Route {
     /** Where it goes while its home is unfit. */
     private @Nullable Node refuge;
 
+    /** A reply has named the home, which has yet to serve a request. */
+    private boolean isHomeNew;
+
     private boolean knowsNamedNodes = true;
     private long ageToldAtMs = Long.MIN_VALUE / 2;
 
@@ -153,7 +156,12 @@ public final class Route {
         return proven == null ? best : proven;
     }
 
+    boolean isMovingTo(Node node) {
+        return isHomeNew && node == home;
+    }
+
     void onServedBy(Node node) {
+        isHomeNew &= node != home;
         dispatcher.servers().add(node);
         refuge = node == home || (refuge != null && isSteady(refuge)) ? refuge : node;
     }
@@ -211,6 +219,7 @@ public final class Route {
         } else if (isSteady(named) && !stripes.has(named, Dispatcher.nowMs())) {
             refuge = refuge == named ? home : refuge;
             home = named;
+            isHomeNew = true;
         }
     }
 }

@@ -159,6 +159,7 @@ public final class StatusService {
         addIf(view.voters().contains(member.address()), "voter", roles);
         addIf(view.topology().isRelay(member), "relay", roles);
         addIf(view.topology().isOwner(member), "owner", roles);
+        addIf(view.isRobbed(member), "robbed", roles);
 
         return new ClusterStatus.NodeStatus(
                 member.address(),

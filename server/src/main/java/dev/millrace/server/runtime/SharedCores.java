@@ -5,8 +5,9 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.ToLongFunction;
 
-/** How busy the cores are that this process shares with others, as Linux tells it. Safe from any thread. */
+/** What other processes, and the host's other guests, take of this process's cores, as Linux tells it. Safe from any thread. */
 final class SharedCores {
     private static final String MASK = "Cpus_allowed:";
     private static final String CORE = "cpu";
@@ -16,48 +17,69 @@ final class SharedCores {
     private static final int IO_WAIT = 5;
     private static final int STEAL = 8;
 
+    /** In the kernel's ticks. */
+    private record Times(long used, long stolen, long all) {
+        static final Times NONE = new Times(0, 0, 0);
+
+        double shareSince(Times earlier, ToLongFunction<Times> part) {
+            return all > earlier.all
+                    ? (double) (part.applyAsLong(this) - part.applyAsLong(earlier)) / (all - earlier.all)
+                    : 0;
+        }
+    }
+
     private final Path stat;
 
-    /** A bit for each core. It is zero if none is shared. */
-    private final BigInteger shared;
+    /** A bit for each core. It is zero without Linux. */
+    private final BigInteger allowed;
 
-    private long usedTicks;
-    private long allTicks;
+    private final boolean areShared;
+    private Times atLastBusy;
+    private Times atLastStolen;
 
     /** A process that may run on more cores than it counts on is taken to share them all. */
     SharedCores(Path proc, int countedOn) {
         stat = proc.resolve("stat");
-        BigInteger allowed = allowedBy(proc.resolve("self/status"));
-        shared = allowed.bitCount() > countedOn ? allowed : BigInteger.ZERO;
-        busyShare();
+        allowed = allowedBy(proc.resolve("self/status"));
+        areShared = allowed.bitCount() > countedOn;
+        atLastBusy = atLastStolen = read();
     }
 
     /** Since the last call. Time that the host took counts as idle. */
     synchronized double busyShare() {
-        if (shared.signum() == 0) {
-            return 0;
-        }
+        Times before = atLastBusy;
+        atLastBusy = areShared ? read() : before;
+        return atLastBusy.shareSince(before, Times::used);
+    }
+
+    /** What the host has taken since the last call. */
+    synchronized double stolenShare() {
+        Times before = atLastStolen;
+        atLastStolen = read();
+        return atLastStolen.shareSince(before, Times::stolen);
+    }
+
+    private Times read() {
         long used = 0;
+        long stolen = 0;
         long all = 0;
         try (BufferedReader lines = Files.newBufferedReader(stat)) {
             lines.readLine(); // The sum of all cores.
             for (String line = lines.readLine(); line != null && line.startsWith(CORE); line = lines.readLine()) {
-                if (shared.testBit(Integer.parseInt(line, CORE.length(), line.indexOf(' '), 10))) {
+                if (allowed.testBit(Integer.parseInt(line, CORE.length(), line.indexOf(' '), 10))) {
                     String[] fields = line.split(" ", -1);
                     for (int field = 1; field <= STEAL; field++) {
                         long ticks = Long.parseLong(fields[field]);
                         all += ticks;
                         used += field == IDLE || field == IO_WAIT || field == STEAL ? 0 : ticks;
+                        stolen += field == STEAL ? ticks : 0;
                     }
                 }
             }
         } catch (IOException unreadable) {
-            return 0;
+            return Times.NONE;
         }
-        double share = all > allTicks ? (double) (used - usedTicks) / (all - allTicks) : 0;
-        usedTicks = used;
-        allTicks = all;
-        return share;
+        return new Times(used, stolen, all);
     }
 
     private static BigInteger allowedBy(Path status) {

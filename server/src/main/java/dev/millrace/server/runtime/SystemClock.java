@@ -40,11 +40,20 @@ public final class SystemClock implements Clock {
     }
 
     @Override
-    public synchronized double sharedCoresBusy() {
+    public double sharedCoresBusy() {
+        return sharedCores().busyShare();
+    }
+
+    @Override
+    public double stolenShare() {
+        return sharedCores().stolenShare();
+    }
+
+    private synchronized SharedCores sharedCores() {
         if (sharedCores == null) {
             sharedCores = new SharedCores(Path.of("/proc"), Runtime.getRuntime().availableProcessors());
         }
-        return sharedCores.busyShare();
+        return sharedCores;
     }
 
     @Override

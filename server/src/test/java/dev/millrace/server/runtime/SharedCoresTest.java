@@ -21,6 +21,8 @@ class SharedCoresTest {
 
         assertThat(sharing.busyShare()).isEqualTo(0.5);
         assertThat(alone.busyShare()).isZero();
+        assertThat(alone.stolenShare()).isEqualTo(0.35);
+        assertThat(alone.stolenShare()).isZero();
     }
 
     @Test

@@ -177,6 +177,45 @@ class HomesTest {
         assertThat(errors).isEmpty();
     }
 
+    /** Slices of 3 ms are too short to be seen as stalls. */
+    @Test
+    void producersLeaveAHomeWhileItsHostIsRobbed() {
+        offer(4500, true, producer -> 7);
+        int home = entries[0];
+        for (int ms = 0; ms < 6000; ms += 10) {
+            cluster.world().after(ms, () -> cluster.machine(home).steal(3));
+        }
+        long passedBefore = passedOn();
+
+        offer(3000, true, producer -> 7);
+        assertThat(entries).doesNotContain(home);
+        assertThat(cluster.status().nodes())
+                .filteredOn(node -> node.roles().contains("robbed"))
+                .extracting(ClusterStatus.NodeStatus::address)
+                .containsExactly(cluster.machine(home).address());
+
+        offer(14_000, true, producer -> 7);
+        assertThat(entries).containsOnly(home);
+        assertThat(passedOn()).isEqualTo(passedBefore);
+        cluster.settleAndCheck();
+        assertThat(errors).isEmpty();
+    }
+
+    @Test
+    void whereAllHostsAreRobbedTheProducersGoToTheBetterHalf() {
+        for (int ms = 0; ms < 8000; ms += 10) {
+            cluster.world()
+                    .after(ms, () -> IntStream.range(0, NODES)
+                            .forEach(node -> cluster.machine(node).steal(node % 2 == 0 ? 1 : 3)));
+        }
+
+        offer(8000, true, producer -> producer);
+
+        assertThat(IntStream.of(entries).distinct()).hasSizeGreaterThan(3).allMatch(node -> node % 2 == 0);
+        cluster.settleAndCheck();
+        assertThat(errors).isEmpty();
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"link", "disk"})
     void aHomeWithASlowLinkOrDiskIsRoutedRound(String slowPart) {

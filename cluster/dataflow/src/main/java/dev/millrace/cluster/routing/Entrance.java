@@ -281,8 +281,9 @@ public final class Entrance {
                 goInOrder(request, best);
                 return;
             }
-            if (!job.isSlight() && !costsAHop(producer) && router.isCrowded()) {
-                producer.seekHome(router, true);
+            Router.Motive motive = costsAHop(producer) ? null : router.motiveToSendAway(job);
+            if (motive != null && (motive != Router.Motive.ESCAPE || !producer.isUnread())) {
+                producer.seekHome(router, motive);
             } else if (hasTurnedHeavy) {
                 seekBetterHome(producer);
             }
@@ -301,7 +302,7 @@ public final class Entrance {
         /** Stripes would only be gathered again. */
         private void seekBetterHome(Producer taken) {
             if (!isStriped && (!costsAHop(taken) || !router.isHomeEnough(taken.tag(), taken.sendsLittle()))) {
-                taken.seekHome(router, false);
+                taken.seekHome(router, Router.Motive.GATHERING);
             }
         }
 

@@ -18,9 +18,10 @@ public final class HomeRouter implements Router {
         spill = new SpillRule(node);
     }
 
+    /** A change of way waits for the request before, so a producer that can move is only told to. */
     @Override
     public @Nullable Member choose(Job job) {
-        return spill.choose(job);
+        return job.canMove() ? null : spill.choose(job);
     }
 
     @Override
@@ -34,8 +35,14 @@ public final class HomeRouter implements Router {
     }
 
     @Override
-    public boolean isCrowded() {
-        return search.isCrowded();
+    public @Nullable Motive motiveToSendAway(Job job) {
+        boolean isSlow = job.canMove() && spill.choose(job) != null;
+        if (search.isResting()) {
+            return null;
+        }
+        return isSlow || (!job.isSlight() && search.isCrowded())
+                ? Motive.RELIEF
+                : search.isRobbed() ? Motive.ESCAPE : null;
     }
 
     @Override

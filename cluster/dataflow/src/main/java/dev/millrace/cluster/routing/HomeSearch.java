@@ -1,5 +1,6 @@
 package dev.millrace.cluster.routing;
 
+import dev.millrace.cluster.routing.Router.Motive;
 import dev.millrace.cluster.routing.Router.Move;
 import dev.millrace.cluster.runtime.PeerHealth;
 import dev.millrace.cluster.view.Member;
@@ -17,7 +18,7 @@ final class HomeSearch {
     private static final long ANSWER_WITHIN_MS = 100;
     private static final long ANSWER_HOLDS_MS = 1000;
 
-    /** After a search for relief has failed, the others are probably as crowded. */
+    /** After a search for a way out has failed, the others are probably as crowded. */
     private static final long REST_MS = 250;
 
     /** Where no node is roomy, a producer leaves only for one that would then have this part of what it left. */
@@ -28,6 +29,9 @@ final class HomeSearch {
 
     /** Such a home has room for a producer of any size. With more, it might at once send a large one away again for relief. */
     private static final double NEARLY_IDLE = (1 - RELIEF) * Occupancy.ROOMY;
+
+    /** A robbed host's producers go to a home that they would leave just short of crowded. */
+    private static final double MOST_SHARE_OF_A_HAVEN = 0.9 * Occupancy.CROWDED;
 
     private static final double NO_ROOM = Double.MAX_VALUE;
 
@@ -61,7 +65,15 @@ final class HomeSearch {
     }
 
     boolean isCrowded() {
-        return shareWith(-leavingCores) > Occupancy.CROWDED && nowMs() >= restsUntilMs;
+        return shareWith(-leavingCores) > Occupancy.CROWDED;
+    }
+
+    boolean isResting() {
+        return nowMs() < restsUntilMs;
+    }
+
+    boolean isRobbed() {
+        return node.homes().isRobbed(node.environment().address());
     }
 
     void find(Move move, Consumer<@Nullable Member> then) {
@@ -112,26 +124,29 @@ final class HomeSearch {
          */
         private double mostDelayMs() {
             double ownMs = Math.max(
-                    move.isForRelief() ? SpillRule.QUICK_MS : PeerHealth.STUCK_MS,
+                    move.motive() == Motive.RELIEF ? SpillRule.QUICK_MS : PeerHealth.STUCK_MS,
                     node.ownDelayMs().getAsDouble());
             return place.rank() < Topology.FIRST_POOL ? Math.min(PeerHealth.STUCK_MS, ownMs) : ownMs;
         }
 
         /** Each refusal doubles the stride, so a few questions get past any number of full homes. Searches that began together part by chance. */
         void askFrom(int first, int stride) {
-            int end = move.isForRelief() ? place.ranked().size() : place.rank();
+            int end = move.motive() == Motive.RELIEF ? place.ranked().size() : place.rank();
             for (int rank = first; rank < end; rank++) {
                 if (rank != place.rank() && mayHaveRoom(rank)) {
                     ask(rank, stride);
                     return;
                 }
             }
-            restsUntilMs = move.isForRelief() ? nowMs() + REST_MS : restsUntilMs;
+            restsUntilMs = move.motive() == Motive.GATHERING ? restsUntilMs : nowMs() + REST_MS;
             finish(null);
         }
 
         private boolean mayHaveRoom(int rank) {
             String address = place.ranked().get(rank).address();
+            if (move.motive() == Motive.ESCAPE && node.homes().isRobbed(address)) {
+                return false;
+            }
             Heard last = heard.get(address);
             double share = last == null || nowMs() - last.atMs() > ANSWER_HOLDS_MS ? 0 : last.share();
             return share + occupancy.shareOf(move.cores()) <= mostShareAt(rank)
@@ -139,8 +154,10 @@ final class HomeSearch {
         }
 
         private double mostShareAt(int rank) {
-            if (move.isForRelief()) {
-                return Math.max(Occupancy.ROOMY, RELIEF * ownShare);
+            if (move.motive() == Motive.ESCAPE) {
+                return MOST_SHARE_OF_A_HAVEN;
+            } else if (move.motive() == Motive.RELIEF) {
+                return Math.max(isRobbed() ? MOST_SHARE_OF_A_HAVEN : Occupancy.ROOMY, RELIEF * ownShare);
             }
             double roomy = Math.max(Occupancy.ROOMY, NEARLY_IDLE + occupancy.shareOf(move.cores()));
             return rank == 0 ? Math.max(roomy, REUNION * ownShare) : roomy;

@@ -10,7 +10,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Windows wait for the slowest node that folds, and every node stores each one's batches in its ticks. So all tags share a first
  * <em>pool</em> of homes, and the next pool, which doubles their number, gets producers only when that has no room. Within a pool the
- * order is by rendezvous hashing, with those that are {@linkplain #isSpared spared} last.
+ * order is by rendezvous hashing, with those that are {@linkplain #isSpared spared} or robbed last.
  */
 public final class Homes {
     /** Of requests whose rows have nothing in common. */
@@ -48,7 +48,7 @@ public final class Homes {
     public Homes(ClusterView view, String address) {
         this.view = view;
         this.address = address;
-        places = new LayoutCache<>(view, Int2ObjectOpenHashMap::new);
+        places = LayoutCache.ofHomes(view, Int2ObjectOpenHashMap::new);
         sound = new LayoutCache<>(
                 view,
                 () -> view.topology().active().stream().filter(this::isSound).toList());
@@ -63,7 +63,7 @@ public final class Homes {
         Place place = places.get().get(tag);
         if (place == null) {
             place = placeIn(
-                    tag, view.topology().homes().stream().filter(this::isSound).toList(), this::isSpared, address);
+                    tag, view.topology().homes().stream().filter(this::isSound).toList(), this::reluctanceOf, address);
             places.get().put(tag, place);
         }
         return place;
@@ -79,6 +79,15 @@ public final class Homes {
         return sound().size() > 3 * view.voters().size() && view.voters().contains(node);
     }
 
+    boolean isRobbed(String node) {
+        Member member = view.member(node);
+        return member != null && view.isRobbed(member);
+    }
+
+    private int reluctanceOf(Member member) {
+        return view.isRobbed(member) ? 2 : isSpared(member.address()) ? 1 : 0;
+    }
+
     boolean isSound(Member member) {
         return member.isAvailable() && !view.isDegraded(member);
     }
@@ -89,10 +98,10 @@ public final class Homes {
     }
 
     /** The members are in the order of their pools. */
-    static Place placeIn(int tag, List<Member> sound, Predicate<String> isSpared, String address) {
+    static Place placeIn(int tag, List<Member> sound, ToIntFunction<Member> reluctance, String address) {
         List<Member> ranked = new ArrayList<>(sound);
         int count = ranked.size();
-        Comparator<Member> order = Comparator.comparing((Member member) -> isSpared.test(member.address()))
+        Comparator<Member> order = Comparator.comparingInt(reluctance)
                 .thenComparing(orderOf(tag));
         for (int from = 0, to = Topology.FIRST_POOL; from < count; from = to, to *= 2) {
             ranked.subList(from, Math.min(to, count)).sort(order);

@@ -199,13 +199,13 @@ final class Producers {
         }
 
         /** Moves it to the home that the router finds, unless it is moving already. */
-        void seekHome(Router router, boolean isForRelief) {
+        void seekHome(Router router, Router.Motive motive) {
             if (isMoving()) {
                 return;
             }
             List<Runnable> waiting = new ArrayList<>(0);
             afterSearch = waiting;
-            router.findHome(new Router.Move(tag, cpuMs.perMsAt(nowMs()), isForRelief), home -> {
+            router.findHome(new Router.Move(tag, cpuMs.perMsAt(nowMs()), motive), home -> {
                 afterSearch = null;
                 if (home != null) {
                     moveTo(home.address());

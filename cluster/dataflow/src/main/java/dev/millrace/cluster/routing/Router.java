@@ -25,9 +25,9 @@ public interface Router {
         return false;
     }
 
-    /** Whether this node should send some of its producers away. */
-    default boolean isCrowded() {
-        return false;
+    /** Why this node should send the request's producer away, or null if it should not. */
+    default @Nullable Motive motiveToSendAway(Job job) {
+        return null;
     }
 
     /** Gives, now or within a second or so, where a producer that this node has been taking should go. Null means that it stays. */
@@ -64,9 +64,18 @@ public interface Router {
      * A producer that might go elsewhere.
      *
      * @param cores how much CPU its requests take
-     * @param isForRelief this node is crowded. Otherwise the producer only looks for a home that ranks higher
      */
-    record Move(int tag, double cores, boolean isForRelief) {}
+    record Move(int tag, double cores, Motive motive) {}
+
+    /** Why a producer looks for another home. */
+    enum Motive {
+        /** To join its key's others, at a home that ranks higher. */
+        GATHERING,
+        /** This node is crowded, or keeps being slow. */
+        RELIEF,
+        /** This node's host is robbed. */
+        ESCAPE
+    }
 
     /** What a rule may use of its node. */
     record Context(

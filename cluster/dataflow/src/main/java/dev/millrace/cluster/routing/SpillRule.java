@@ -71,8 +71,7 @@ final class SpillRule {
         if (job.isSlight() || job.ownDelayMs() <= STUCK_MS - job.blame() * (STUCK_MS - QUICK_MS)) {
             return null;
         }
-        // A change of way waits for the request before, and costs both nodes a hop. That pays only as the start of a
-        // move.
+        // A move is not worth making for a hiccup.
         if (job.canMove() && !hasLasted(job.blame() * known.spareCpuShare())) {
             return null;
         }

@@ -21,9 +21,9 @@ class SpillRuleTest {
     private final List<Member> nodes = members(24);
     private final Map<Member, Double> delaysMs = new HashMap<>();
     private final Member first =
-            Homes.placeIn(TAG, nodes, spared -> false, "n0").first();
+            Homes.placeIn(TAG, nodes, member -> 0, "n0").first();
     private final List<Member> children =
-            Homes.placeIn(TAG, nodes, spared -> false, first.address()).children();
+            Homes.placeIn(TAG, nodes, member -> 0, first.address()).children();
 
     private long nowMs;
     private double spareCpuShare = 1;
@@ -33,16 +33,16 @@ class SpillRuleTest {
     void spillsReachEveryNodeInFewSteps(int size) {
         List<Member> all = members(size);
         Set<Member> reached = new HashSet<>(
-                Set.of(Homes.placeIn(TAG, all, spared -> false, "n0").first()));
+                Set.of(Homes.placeIn(TAG, all, member -> 0, "n0").first()));
         for (int steps = 0; 2 << steps <= size; steps++) {
             List.copyOf(reached)
-                    .forEach(node -> reached.addAll(Homes.placeIn(TAG, all, spared -> false, node.address())
+                    .forEach(node -> reached.addAll(Homes.placeIn(TAG, all, member -> 0, node.address())
                             .children()));
         }
 
         assertThat(reached).hasSize(size);
         assertThat(all).allSatisfy(node -> {
-            Homes.Place place = Homes.placeIn(TAG, all, spared -> false, node.address());
+            Homes.Place place = Homes.placeIn(TAG, all, member -> 0, node.address());
             assertThat(place.children()).hasSize(Math.min(2, size - 1)).doesNotContain(node);
             assertThat(place.ranked().get(place.rank())).isEqualTo(node);
         });
@@ -126,7 +126,7 @@ class SpillRuleTest {
         return new SpillRule(new SpillRule.Knowledge() {
             @Override
             public Homes.Place placeIn(int tag) {
-                return Homes.placeIn(tag, nodes, spared -> false, self.address());
+                return Homes.placeIn(tag, nodes, member -> 0, self.address());
             }
 
             @Override
@@ -155,7 +155,7 @@ class SpillRuleTest {
                 .boxed()
                 .collect(Collectors.toMap(
                         tag -> tag,
-                        tag -> Homes.placeIn(tag, sound, spared -> false, "n1").first()));
+                        tag -> Homes.placeIn(tag, sound, member -> 0, "n1").first()));
     }
 
     private static List<Member> members(int count) {

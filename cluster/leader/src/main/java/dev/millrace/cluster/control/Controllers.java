@@ -45,6 +45,7 @@ public final class Controllers implements Control {
     private final Housekeeping housekeeping;
     private final TickPace pace;
     private final NodeHealth health;
+    private final RobbedHosts robbed;
 
     private final PlacementController placement;
     private final ReducerChoice reducers;
@@ -68,6 +69,7 @@ public final class Controllers implements Control {
         housekeeping = new Housekeeping(view, reports, new CutHolds(clock, messenger, backups));
         pace = new TickPace(view, reports);
         health = new NodeHealth(view, reports);
+        robbed = new RobbedHosts(view, reports);
 
         placement = new PlacementController(view, reports, health::isLastinglySlow, shardBudget);
         reducers = new ReducerChoice(view, reports, dealsEverything);
@@ -77,6 +79,7 @@ public final class Controllers implements Control {
         statements = new StatementGate(view, reports, clock);
         reviewAtMs = clock.steadyMs();
         messenger.on(Starvation.ForksStarved.class, reports::add);
+        messenger.on(StolenTime.TimeStolen.class, reports::add);
         messenger.on(PartialSizes.class, reducers::add);
         messenger.on(LeadersReport.class, (from, own) -> {
             reports.add(own.report());
@@ -119,6 +122,7 @@ public final class Controllers implements Control {
         reports.startListening();
         progress.onLeaderChanged();
         health.forget();
+        robbed.onLeaderChanged();
         lead.onLeaderChanged();
         holdMemory.onLeaderChanged();
         reducers.onLeaderChanged();
@@ -155,6 +159,7 @@ public final class Controllers implements Control {
         pace.review(make);
 
         health.review(messenger.address(), make);
+        robbed.review(make);
         reducers.review(time, make);
         placement.review(
                 new PlacementOrders(decisions), decisions.stream().noneMatch(Decision.ShardsSaved.class::isInstance));

@@ -49,8 +49,8 @@ final class LeadChoice {
         if (self == null || view.time() - ledSince < keptForMs || !races.areOn()) {
             return List.of();
         }
-        long ownMs = reports.ownDelayMs(self);
-        if (ownMs < QUICKER_BY_MS || ownMs == Reports.COLD_MS || !mayForgetSilences()) {
+        long ownMs = delayMs(self);
+        if (ownMs < QUICKER_BY_MS || ownMs >= Reports.COLD_MS || !mayForgetSilences()) {
             return List.of();
         }
         List<String> quicker = view.voters().stream()
@@ -59,11 +59,16 @@ final class LeadChoice {
                     return voter != null
                             && reports.of(voter) != null
                             && !view.isDegraded(voter)
-                            && reports.ownDelayMs(voter) + QUICKER_BY_MS <= ownMs;
+                            && delayMs(voter) + QUICKER_BY_MS <= ownMs;
                 })
                 .toList();
         offeredAt = quicker.isEmpty() ? offeredAt : view.time();
         return quicker;
+    }
+
+    /** The lead itself makes a node run more, and so lose more. */
+    private long delayMs(Member voter) {
+        return reports.ownDelayMs(voter) + reports.stolenPercent(voter) / 2;
     }
 
     /** A new leader counts them from zero. That would put off the replacement of a dead node, and begin a hold on an impatient stream. */

@@ -31,6 +31,7 @@ public final class Reports implements Evidence {
     private final ClusterView view;
     private final Map<String, Received> byAddress = new HashMap<>();
     private final Map<String, Hunger> hungers = new HashMap<>();
+    private final Map<String, Long> stolenPercents = new HashMap<>();
     private long listeningSinceMs;
 
     Reports(Clock clock, ClusterView view) {
@@ -41,17 +42,30 @@ public final class Reports implements Evidence {
     /** A new leader has heard nothing yet, and must not take that for silence. */
     void startListening() {
         listeningSinceMs = clock.steadyMs();
+        stolenPercents.clear();
     }
 
     void add(NodeReport report) {
         Map<ShardId, NodeReport.ShardProgress> shards = new HashMap<>();
         report.health().shards().forEach(progress -> shards.put(progress.shard(), progress));
-        byAddress.put(report.address(), new Received(report, clock.steadyMs(), shards));
+        Received before = byAddress.put(report.address(), new Received(report, clock.steadyMs(), shards));
+        if (before != null && before.report().startId() != report.startId()) {
+            stolenPercents.remove(report.address());
+        }
     }
 
     /** It holds until the node's next word is overdue. */
     void add(String address, Starvation.ForksStarved starved) {
         hungers.put(address, new Hunger(starved.fedPercent(), clock.steadyMs() + 3 * Starvation.SPAN_MS));
+    }
+
+    void add(String address, StolenTime.TimeStolen stolen) {
+        stolenPercents.put(address, stolen.percent());
+    }
+
+    /** Each also adds about a millisecond to the slowest of a second's tasks there. */
+    long stolenPercent(Member member) {
+        return stolenPercents.getOrDefault(member.address(), 0L);
     }
 
     @Override
@@ -102,7 +116,7 @@ public final class Reports implements Evidence {
         NodeReport report = of(member);
         return ownMs == COLD_MS || report == null
                 ? ownMs
-                : Math.min(COLD_MS - 1, ownMs + report.health().backlogMs());
+                : Math.min(COLD_MS - 1, ownMs + report.health().backlogMs() + stolenPercent(member));
     }
 
     /** The part of the expected delay that would stay if its records went elsewhere: its slowness, and the time by which its report is overdue. */

@@ -25,6 +25,11 @@ public interface Clock {
         return 0;
     }
 
+    /** How much of this process's cores the machine's host gave to other guests since the last call, from 0 to 1. */
+    default double stolenShare() {
+        return 0;
+    }
+
     /** The CPU time that the calling thread has used. Where that is not known, it is all the time that has passed. */
     default long threadCpuNanos() {
         return steadyNanos();

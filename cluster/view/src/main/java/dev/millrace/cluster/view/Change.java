@@ -124,7 +124,8 @@ public sealed interface Change
                 Change.RoutesChosen,
                 Change.SinkWatched,
                 Change.BranchesMoved,
-                Change.AlarmsShelved {
+                Change.AlarmsShelved,
+                Change.RobbedChanged {
     /** Up to the tick with this time, the log is judged by the edition before. In a new cluster that is the first tick. */
     interface NewRules {
         Edition edition();
@@ -238,6 +239,9 @@ public sealed interface Change
 
     /** The members that are degraded because their CPU, link or disk is slow. */
     record SlowChanged(List<Integer> memberIds) implements Change {}
+
+    /** The members whose hosts give most of their time to other guests, in order. From the ninth edition. */
+    record RobbedChanged(List<Integer> memberIds) implements Change {}
 
     /** Only in the logs and snapshots of release 0.2.0. */
     record RulesChanged(long time) implements Change, NewRules {

@@ -300,6 +300,25 @@ public final class ClusterView {
         return members.slow.contains(member.id()) || members.returning.contains(member.id());
     }
 
+    /** See {@link Change.RobbedChanged}. */
+    public List<Integer> robbed() {
+        return members.robbed;
+    }
+
+    public boolean isRobbed(Member member) {
+        return Collections.binarySearch(members.robbed, member.id()) >= 0;
+    }
+
+    /** A small cluster has no node to spare. */
+    public boolean avoidsRobbedHosts() {
+        return follows(Edition.NINTH) && topology.isSpacious();
+    }
+
+    /** Rises whenever the {@linkplain #layoutVersion layout} or the robbed members change. */
+    long homesVersion() {
+        return layoutVersion + members.robbedVersion;
+    }
+
     /** Whether every node can be asked for ticks by a child of another. */
     public boolean servesSecondParents() {
         return follows(Edition.NINTH);

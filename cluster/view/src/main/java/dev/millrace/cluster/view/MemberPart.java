@@ -22,6 +22,8 @@ final class MemberPart implements ViewPart {
     List<String> voters = List.of();
     List<Integer> returning = List.of();
     List<Integer> slow = List.of();
+    List<Integer> robbed = List.of();
+    long robbedVersion;
     List<Absence> absences = List.of();
     List<Stranded> stranded = List.of();
     long standingsSinceTick;
@@ -37,10 +39,16 @@ final class MemberPart implements ViewPart {
         changes.on(Change.VotersChanged.class, changed -> voters = changed.addresses());
         changes.on(Change.ReturningChanged.class, changed -> returning = changed.memberIds());
         changes.on(Change.SlowChanged.class, changed -> slow = changed.memberIds());
+        changes.on(Change.RobbedChanged.class, changed -> setRobbed(changed.memberIds()));
         changes.on(Change.AbsencesChanged.class, changed -> absences = changed.absences());
         changes.on(Change.StrandedChanged.class, changed -> stranded = changed.stranded());
         changes.on(Change.StreamsServed.class, this::replaceSenders);
         changes.on(Change.SendersChanged.class, this::changeSenders);
+    }
+
+    private void setRobbed(List<Integer> ids) {
+        robbed = ids;
+        robbedVersion++;
     }
 
     private void put(Member member) {
@@ -88,6 +96,9 @@ final class MemberPart implements ViewPart {
         changes.add(new Change.VotersChanged(voters));
         changes.add(new Change.ReturningChanged(returning));
         changes.add(new Change.SlowChanged(slow));
+        if (!robbed.isEmpty()) {
+            changes.add(new Change.RobbedChanged(robbed));
+        }
         changes.add(new Change.AbsencesChanged(absences));
         changes.add(new Change.StrandedChanged(stranded));
         byId.forEach(member -> changes.add(new Change.MemberChanged(member)));
@@ -105,6 +116,7 @@ final class MemberPart implements ViewPart {
         voters = List.of();
         returning = List.of();
         slow = List.of();
+        setRobbed(List.of());
         absences = List.of();
         stranded = List.of();
     }

@@ -67,6 +67,7 @@ public record Resettlement(List<String> addresses) {
                 || change instanceof Change.DeclaredLost
                 || change instanceof Change.ReturningChanged
                 || change instanceof Change.SlowChanged
+                || change instanceof Change.RobbedChanged
                 || change instanceof Change.ReducersChosen
                 || change instanceof Change.RoutesChosen
                 || change instanceof Change.AbsencesChanged

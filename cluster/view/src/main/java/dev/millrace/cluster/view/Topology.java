@@ -47,7 +47,7 @@ public final class Topology {
         tree = new Tree(view);
         active = new LayoutCache<>(
                 view, () -> view.members().stream().filter(Member::isActive).toList());
-        homes = new LayoutCache<>(view, this::orderHomes);
+        homes = LayoutCache.ofHomes(view, this::orderHomes);
         racks = new LayoutCache<>(view, () -> new Racks(active()));
         owners = new LayoutCache<>(
                 view,
@@ -63,7 +63,7 @@ public final class Topology {
         return active.get();
     }
 
-    /** The active members in the order in which they are given producers. Those with no other duty come first. */
+    /** The active members in the order in which they are given producers. Those with no other duty come first, and robbed ones last. */
     public List<Member> homes() {
         return homes.get();
     }
@@ -75,7 +75,8 @@ public final class Topology {
                 .forEach(shard -> view.replicas(shard.partition()).forEach(id -> duties[id]++));
         relays().forEach(relay -> duties[relay.id()]++);
         return active().stream()
-                .sorted(Comparator.comparing((Member member) -> view.voters().contains(member.address()))
+                .sorted(Comparator.comparing(view::isRobbed)
+.thenComparing(member -> view.voters().contains(member.address()))
                         .thenComparingInt(member -> duties[member.id()])
                         .thenComparingInt(member -> HashCommon.murmurHash3(member.id() + 1)))
                 .toList();
