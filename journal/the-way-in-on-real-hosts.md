@@ -7,3 +7,5 @@ Where do those requests wait: in the driver, on the network, or at a node? What 
 48 two-core machines are the smallest fleet that has shown it.
 
 The first runs showed each of three drivers' tunnels at a full core, and the slow requests in the 200 ms after each whole second. So a second fleet asks what is left with ten drivers, which messages the nodes send, and what each race gains alone.
+
+That fleet showed the same few robbed hosts holding each second's slowest request for minutes. A third asks what keeping producers off them gains, with the rule switched on and off in turn on the same hosts.
