@@ -66,6 +66,11 @@ final class CostlySteps implements Executor, Clock {
         return plain.clock().cpuMs();
     }
 
+    @Override
+    public double stolenShare() {
+        return plain.clock().stolenShare();
+    }
+
     /** A costly task that times itself is shown what it was billed beforehand. */
     @Override
     public long threadCpuNanos() {
