@@ -91,6 +91,7 @@ paths:
           headers:
             Backlog-Ms: {description: How long new work would take on this node, schema: {type: integer}}
             Next-Node: {description: "Where this producer's next request should go, as host:port. A client that goes there says so with Follows-Next-Node: true", schema: {type: string}}
+            Second-Node: {description: "For such a client, when it changes: where the producer should send what it races, and go if its requests become far larger", schema: {type: string}}
           content: {application/json: {schema: {$ref: "#/components/schemas/Ack"}}}
         default: {$ref: "#/components/responses/Error"}
     get:

@@ -271,6 +271,29 @@ class ProducerTest {
         }
     }
 
+    @Test
+    void aProducerThatSurgesGoesToItsSecondNodeWithoutBeingTold() throws Exception {
+        try (FakeCluster cluster = new FakeCluster(3)) {
+            Producer producer = cluster.client.producer("s");
+            CompletableFuture<Ack> small = send(producer);
+            Received first = cluster.next();
+            FakeNode second = cluster.nodes.get((cluster.nodes.indexOf(first.node()) + 1) % 3);
+            first.exchange().getResponseHeaders().add("Second-Node", second.url().getAuthority());
+            first.ack();
+            small.get();
+            assertThat(sendAndName(cluster, producer, 1, first.node().url().getAuthority()).node())
+                    .isSameAs(first.node());
+
+            var unused = producer.send(Bytes.of(new byte[40_000]), RecordFormat.NDJSON);
+
+            Received large = cluster.next();
+            while (large.sequence() < 2) {
+                large = cluster.next();
+            }
+            assertThat(large.node()).isSameAs(second);
+        }
+    }
+
     private static Received sendAndName(FakeCluster cluster, Producer producer, long sequence, String next)
             throws Exception {
         CompletableFuture<Ack> ack = send(producer);

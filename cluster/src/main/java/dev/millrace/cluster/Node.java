@@ -333,6 +333,11 @@ public final class Node implements Backend {
         return parts.entrance.nextNode(number, follows);
     }
 
+    @Override
+    public @Nullable String takeSecondNode(ProducerNumber number) {
+        return parts.entrance.takeSecondNode(number);
+    }
+
     /** Use it on the loop. */
     public Ticks ticks() {
         return parts.ticks;

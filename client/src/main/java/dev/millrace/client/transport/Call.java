@@ -103,10 +103,11 @@ final class Call {
         link = chain == null
                 ? null
                 : chain.add(Objects.requireNonNull(request.number()).sequence(), this);
-        isStriped = races
-                && policy.spreads()
-                && route.canFollow()
-                && route.stripes().weigh(request.body().length(), startedAtMs);
+        boolean mayMove = races && policy.spreads() && route.canFollow();
+        if (mayMove) {
+            route.leaveIfSurging(request.body().length());
+        }
+        isStriped = mayMove && route.stripes().weigh(request.body().length(), startedAtMs);
         stripe = isStriped ? route.nextStripe() : null;
         onTimer();
     }
@@ -547,7 +548,7 @@ final class Call {
             node.onServed();
             if (request.number() != null) {
                 tell(dispatcher.witness(), replyBody);
-                route.onServedBy(node);
+                route.onServedBy(node, secondNode());
                 node.service().onServed(sentAtMs, Dispatcher.nowMs());
             }
             if (reply.isDone()) {

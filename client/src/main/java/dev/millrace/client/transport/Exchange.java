@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** One request to one node, whose whole reply is gathered in memory. */
 abstract class Exchange implements ConnectionPool.Waiter, Connection.Receiver {
     private static final AsciiString BACKLOG_MS = AsciiString.cached("Backlog-Ms");
+    private static final AsciiString SECOND_NODE = AsciiString.cached("Second-Node");
 
     final Node node;
 
@@ -24,6 +25,7 @@ abstract class Exchange implements ConnectionPool.Waiter, Connection.Receiver {
     private @Nullable Connection connection;
     private int status;
     private @Nullable String nextNode;
+    private @Nullable String secondNode;
     private @Nullable String lostSince;
     private @Nullable String cluster;
     private @Nullable Future<?> timer;
@@ -73,6 +75,11 @@ abstract class Exchange implements ConnectionPool.Waiter, Connection.Receiver {
         return nextNode;
     }
 
+    /** Where the reply says that the producer should race, and go if it surges. */
+    final @Nullable String secondNode() {
+        return secondNode;
+    }
+
     /** Gives a successful reply to the witness that the request may have carried. */
     final void tell(Witness witness, Bytes replyBody) {
         if (cluster != null) {
@@ -113,6 +120,7 @@ abstract class Exchange implements ConnectionPool.Waiter, Connection.Receiver {
     public final void onHead(HttpResponse head) {
         status = head.status().code();
         nextNode = head.headers().get("Next-Node");
+        secondNode = head.headers().get(SECOND_NODE);
         Integer backlogMs = head.headers().getInt(BACKLOG_MS);
         if (backlogMs != null) {
             node.onBacklog(backlogMs);

@@ -18,7 +18,10 @@ public final class RaceBudget {
 
     private static final long REQUEST_OVERHEAD_BYTES = 2 << 10;
 
-    private double savedBytes;
+    /** A new client has chosen its nodes blindly, so it needs races most. */
+    private static final long FIRST_BYTES = 512 << 10;
+
+    private double savedBytes = FIRST_BYTES;
 
     public void onServed(long bytes, long backlogMs) {
         savedBytes += backlogMs <= MOST_BACKLOG_MS

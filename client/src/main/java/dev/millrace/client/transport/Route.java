@@ -13,6 +13,12 @@ public final class Route {
     /** A mark lasts for longer than this, and a node reads a head that has an age more slowly. */
     private static final long AGE_TOLD_EVERY_MS = 1000;
 
+    /** A request of this size, and so many times the usual one, is a surge. */
+    private static final int LEAST_SURGE_BYTES = 32 << 10;
+
+    private static final long SURGE = 8;
+    private static final int REQUESTS_REMEMBERED = 8;
+
     private final Dispatcher dispatcher;
     private final List<Node> nodes;
     private final int standIn;
@@ -22,9 +28,13 @@ public final class Route {
     /** Where it goes while its home is unfit. */
     private @Nullable Node refuge;
 
-    /** A reply has named the home, which has yet to serve a request. */
+    /** It has moved, and its home has yet to serve a request. */
     private boolean isHomeNew;
 
+    /** The one that a home has named for races and surges. */
+    private @Nullable Node second;
+
+    private int usualBytes;
     private boolean knowsNamedNodes = true;
     private long ageToldAtMs = Long.MIN_VALUE / 2;
 
@@ -160,7 +170,23 @@ public final class Route {
         return isHomeNew && node == home;
     }
 
-    void onServedBy(Node node) {
+    /**
+     * A key's producers share a home, and turn heavy together. Were they to wait for its replies to send them apart, it would get all that they
+     * send meanwhile.
+     */
+    void leaveIfSurging(int bytes) {
+        boolean surges = bytes >= LEAST_SURGE_BYTES && bytes >= SURGE * usualBytes;
+        usualBytes = surges ? bytes : usualBytes + (bytes - usualBytes) / REQUESTS_REMEMBERED;
+        if (surges && second != null && isSteady(second)) {
+            moveTo(second);
+        }
+    }
+
+    void onServedBy(Node node, @Nullable String secondAddress) {
+        if (secondAddress != null && node == home) {
+            second = nodeAt(secondAddress);
+            refuge = second == null ? refuge : second;
+        }
         isHomeNew &= node != home;
         dispatcher.servers().add(node);
         refuge = node == home || (refuge != null && isSteady(refuge)) ? refuge : node;
@@ -205,10 +231,7 @@ public final class Route {
         if (address.equals(home.address())) {
             return;
         }
-        Node named = nodes.stream()
-                .filter(node -> node.address().equals(address))
-                .findFirst()
-                .orElse(null);
+        Node named = nodeAt(address);
         knowsNamedNodes = named != null;
         if (named == null) {
             return;
@@ -217,9 +240,21 @@ public final class Route {
         if (isSteady(named) && stripe != null) {
             stripes.move(stripe, named);
         } else if (isSteady(named) && !stripes.has(named, Dispatcher.nowMs())) {
-            refuge = refuge == named ? home : refuge;
-            home = named;
-            isHomeNew = true;
+            moveTo(named);
         }
+    }
+
+    private @Nullable Node nodeAt(String address) {
+        return nodes.stream()
+                .filter(node -> node.address().equals(address))
+                .findFirst()
+                .orElse(null);
+    }
+
+    private void moveTo(Node node) {
+        refuge = refuge == node ? home : refuge;
+        second = second == node ? null : second;
+        home = node;
+        isHomeNew = true;
     }
 }

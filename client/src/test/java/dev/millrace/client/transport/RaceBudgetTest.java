@@ -11,7 +11,8 @@ class RaceBudgetTest {
     private final RaceBudget budget = new RaceBudget();
 
     @Test
-    void copiesAreAtMostATenthOfWhatIsServed() {
+    void afterAFewAtFirstCopiesAreAtMostATenthOfWhatIsServed() {
+        assertThat(copies()).isBetween(50L, 100L);
         assertThat(copies()).isZero();
         serve(1000);
         assertThat(copies()).isBetween(90L, 100L);

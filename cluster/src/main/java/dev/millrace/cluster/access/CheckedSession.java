@@ -235,6 +235,11 @@ final class CheckedSession implements Session {
         return node.nextNode(Objects.requireNonNull(own(number)), follows);
     }
 
+    @Override
+    public @Nullable String takeSecondNode(ProducerNumber number) {
+        return node.takeSecondNode(Objects.requireNonNull(own(number)));
+    }
+
     /** Declaring a node lost may be the only way to have a leader again. */
     @Override
     public CompletableFuture<Void> setStanding(

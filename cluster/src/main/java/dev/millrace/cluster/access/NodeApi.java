@@ -139,4 +139,9 @@ public interface NodeApi {
      */
     @Nullable
     String nextNode(ProducerNumber number, boolean follows);
+
+    /** Where this producer should send what it races, and where it should go if it turns heavy. Each address is given once. */
+    default @Nullable String takeSecondNode(ProducerNumber number) {
+        return null;
+    }
 }

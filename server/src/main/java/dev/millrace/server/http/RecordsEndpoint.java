@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 record RecordsEndpoint(Session node, String stream, boolean followsAdvice, Executor thread) {
     private static final AsciiString BACKLOG_MS = AsciiString.cached(AckReply.BACKLOG_MS);
     private static final AsciiString NEXT_NODE = AsciiString.cached(AckReply.NEXT_NODE);
+    private static final AsciiString SECOND_NODE = AsciiString.cached("Second-Node");
     private static final AsciiString WITNESS = AsciiString.cached(Hindsight.WITNESS);
     private static final AsciiString CLUSTER = AsciiString.cached(Hindsight.CLUSTER);
     private static final AsciiString AGE = AsciiString.cached(Hindsight.AGE);
@@ -96,14 +97,15 @@ record RecordsEndpoint(Session node, String stream, boolean followsAdvice, Execu
 
     private Reply replyTo(@Nullable ProducerNumber number, @Nullable Ack ack, @Nullable Throwable failure) {
         String next = nextNodeFor(number);
-        if (ack != null && AckReply.canSay(ack)) {
+        String second = followsAdvice && ack != null && number != null ? node.takeSecondNode(number) : null;
+        if (ack != null && second == null && AckReply.canSay(ack)) {
             return new AckReply(ack, next, node.backlogMs());
         }
         Reply.Whole reply = ack != null
                 ? Reply.ok(ack)
                 : Reply.error(Reply.refusalIn(Objects.requireNonNull(failure))
                         .orElseThrow(() -> new CompletionException(failure)));
-        return withAdvice(reply, next);
+        return withAdvice(second == null ? reply : reply.with(SECOND_NODE, second), next);
     }
 
     private @Nullable String nextNodeFor(@Nullable ProducerNumber number) {

@@ -123,6 +123,10 @@ public final class CountingCluster {
         return world.machine(addressOf(number));
     }
 
+    public @Nullable String takeSecondNode(int node, ProducerNumber number) {
+        return nodes.get(node).takeSecondNode(number);
+    }
+
     /** Where a producer that follows advice goes after a reply from this node. */
     public int nextNode(int node, ProducerNumber number) {
         String next = nodes.get(node).nextNode(number, true);

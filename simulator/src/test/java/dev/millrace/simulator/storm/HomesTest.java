@@ -177,6 +177,21 @@ class HomesTest {
         assertThat(errors).isEmpty();
     }
 
+    @Test
+    void eachProducerIsToldOnceOfASecondNodeInTheFirstPool() {
+        cluster = new CountingCluster(1, 100, "default", 1, 1);
+        offer(6000, true, producer -> 7);
+
+        List<String> seconds = IntStream.range(0, PRODUCERS)
+                .mapToObj(producer -> cluster.takeSecondNode(entries[producer], new ProducerNumber("p" + producer, 0)))
+                .toList();
+
+        assertThat(seconds).doesNotContainNull().doesNotContain(cluster.machine(entries[0]).address());
+        assertThat(seconds.stream().distinct()).hasSizeBetween(16, 23);
+        offer(2000, true, producer -> 7);
+        assertThat(cluster.takeSecondNode(entries[0], new ProducerNumber("p0", 0))).isNull();
+    }
+
     /** Slices of 3 ms are too short to be seen as stalls. */
     @Test
     void producersLeaveAHomeWhileItsHostIsRobbed() {

@@ -135,6 +135,11 @@ public final class Entrance {
         return producers.nextNode(number, follows);
     }
 
+    /** See {@link dev.millrace.cluster.access.NodeApi#takeSecondNode}. Safe from any thread. */
+    public @Nullable String takeSecondNode(ProducerNumber number) {
+        return producers.takeSecondNode(number);
+    }
+
     public StepCounts counts() {
         return new StepCounts("ingest", rowsRunHere, rowsRoutedOn, rowsRunForOthers);
     }
@@ -498,7 +503,11 @@ public final class Entrance {
                 taken.moveTo(null);
             }
 
-            if (!taken.takeReview()) {
+            boolean isReviewed = taken.takeReview();
+            if ((isReviewed || taken.isUnread()) && router.races()) {
+                taken.reviewSecond();
+            }
+            if (!isReviewed) {
                 return taken.isUnread() ? taken::readTag : rows -> {};
             }
             return rows -> {

@@ -69,6 +69,20 @@ public final class Homes {
         return place;
     }
 
+    /** The tag's first home apart from this node, or null in a cluster that has none to spare. */
+    @Nullable
+    String secondFor(int tag) {
+        return !view.topology().isSpacious()
+                ? null
+                : view.topology().homes().stream()
+                        .filter(this::isSound)
+                        .limit(Topology.FIRST_POOL)
+                        .filter(member -> !member.address().equals(address))
+                        .min(orderOf(tag, this::reluctanceOf))
+                        .map(Member::address)
+                        .orElse(null);
+    }
+
     /** The nodes that may be sent requests, in order of id. */
     public List<Member> sound() {
         return sound.get();
@@ -92,8 +106,8 @@ public final class Homes {
         return member.isAvailable() && !view.isDegraded(member);
     }
 
-    private static Comparator<Member> orderOf(int tag) {
-        return Comparator.comparingLong(
+    private static Comparator<Member> orderOf(int tag, ToIntFunction<Member> reluctance) {
+        return Comparator.comparingInt(reluctance).thenComparingLong(
                 member -> HashCommon.murmurHash3((long) tag << Integer.SIZE | (member.id() + 1)));
     }
 
@@ -101,8 +115,7 @@ public final class Homes {
     static Place placeIn(int tag, List<Member> sound, ToIntFunction<Member> reluctance, String address) {
         List<Member> ranked = new ArrayList<>(sound);
         int count = ranked.size();
-        Comparator<Member> order = Comparator.comparingInt(reluctance)
-                .thenComparing(orderOf(tag));
+        Comparator<Member> order = orderOf(tag, reluctance);
         for (int from = 0, to = Topology.FIRST_POOL; from < count; from = to, to *= 2) {
             ranked.subList(from, Math.min(to, count)).sort(order);
         }

@@ -13,6 +13,7 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -97,6 +98,17 @@ final class Producers {
         return producer.elsewhere;
     }
 
+    /** Safe from any thread. */
+    @Nullable
+    String takeSecondNode(ProducerNumber number) {
+        Producer producer = byId.get(number.producerId());
+        String second = producer == null ? null : producer.untoldSecond;
+        if (producer != null && second != null) {
+            producer.untoldSecond = null;
+        }
+        return second;
+    }
+
     private long nowMs() {
         return environment.clock().steadyMs();
     }
@@ -106,6 +118,8 @@ final class Producers {
         private volatile boolean follows;
 
         private volatile @Nullable String elsewhere;
+        private volatile @Nullable String untoldSecond;
+        private @Nullable String second;
         private final Pipeline pipeline = new Pipeline(environment.clock(), environment.loop());
         private final FadingSum cpuMs = new FadingSum(Occupancy.MEMORY_MS);
         private final KeyPrefixes prefixes = new KeyPrefixes();
@@ -239,7 +253,18 @@ final class Producers {
             return share == 0 ? read : Homes.tagOf(HashCommon.murmurHash3(share << Short.SIZE | read));
         }
 
+        /** It is the home that the producer would have if it were heavy. */
+        void reviewSecond() {
+            String chosen = homes.secondFor(ownTag);
+            if (!Objects.equals(chosen, second)) {
+                second = chosen;
+                untoldSecond = chosen;
+            }
+        }
+
         void moveTo(@Nullable String address) {
+            // Another home will name another.
+            second = address == null ? second : null;
             if ((address == null) != (elsewhere == null)) {
                 postponeReview();
             }
