@@ -114,7 +114,31 @@ class RobbedHostsTest {
     @ValueSource(ints = {3, SPACIOUS})
     void onlyASpaciousClusterServesSecondFeeds(int nodes) {
         begin(nodes);
-        Subscriber second = new Subscriber() {
+
+        CompletableFuture<Subscription> reply = askForSecondFeed(1);
+
+        assertThat(scene.subscribe(0, "q", 0).welcomesSecond()).isEqualTo(nodes == SPACIOUS);
+        scene.world.runFor(500);
+        assertThat(reply).isDone();
+        assertThat(reply.isCompletedExceptionally()).isEqualTo(nodes != SPACIOUS);
+    }
+
+    @Test
+    void aRobbedHostServesNoSecondFeed() {
+        begin(SPACIOUS);
+        scene.world.every(10, () -> scene.machine(1).steal(3));
+        scene.world.runFor(4_000);
+
+        CompletableFuture<Subscription> ofRobbed = askForSecondFeed(1);
+        CompletableFuture<Subscription> ofOther = askForSecondFeed(2);
+        scene.world.runFor(500);
+
+        assertThat(ofRobbed).isCompletedExceptionally();
+        assertThat(ofOther).isCompleted();
+    }
+
+    private CompletableFuture<Subscription> askForSecondFeed(int node) {
+        return scene.node(node).subscribe(List.of(new Cursor("q", 0L)), new Subscriber() {
             @Override
             public void deliver(List<ResultLine> lines, Runnable sent) {
                 sent.run();
@@ -124,14 +148,7 @@ class RobbedHostsTest {
             public boolean isSecond() {
                 return true;
             }
-        };
-
-        CompletableFuture<Subscription> reply = scene.node(1).subscribe(List.of(new Cursor("q", 0L)), second);
-
-        assertThat(scene.subscribe(0, "q", 0).welcomesSecond()).isEqualTo(nodes == SPACIOUS);
-        scene.world.runFor(500);
-        assertThat(reply).isDone();
-        assertThat(reply.isCompletedExceptionally()).isEqualTo(nodes != SPACIOUS);
+        });
     }
 
     private void begin(int nodes) {

@@ -4,6 +4,8 @@ import dev.millrace.records.wire.Bytes;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpResponse;
 import java.io.IOException;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -26,12 +28,16 @@ public final class SecondFeed {
     private static final long SHORTEST_REST_MS = 500;
     private static final long LONGEST_REST_MS = 16_000;
     private static final long SILENCE_MS = 2000;
+    private static final long LASTING_MS = 4000;
+
+    /** Half of the nodes may refuse, since their hosts are robbed. If so many do, the cluster is probably busy. */
+    private static final int MOST_ASKED_IN_A_ROW = 6;
 
     private final Route route;
     private final Reader reader;
     private final Executor guard;
     private @Nullable Attempt current;
-    private @Nullable Node lastTried;
+    private final Set<Node> tried = new HashSet<>();
     private long restMs = SHORTEST_REST_MS;
     private long restsUntilMs = Long.MIN_VALUE;
 
@@ -58,9 +64,12 @@ public final class SecondFeed {
     void hangUp() {
         if (current != null) {
             long nowMs = Dispatcher.nowMs();
-            boolean lasted = nowMs - current.begunAtMs > LONGEST_REST_MS;
-            restMs = lasted ? SHORTEST_REST_MS : Math.min(LONGEST_REST_MS, 2 * restMs);
-            restsUntilMs = nowMs + ThreadLocalRandom.current().nextLong(restMs / 2, restMs);
+            if (!current.isRefused || tried.size() >= MOST_ASKED_IN_A_ROW) {
+                boolean lasted = nowMs - current.begunAtMs > LASTING_MS;
+                restMs = lasted ? SHORTEST_REST_MS : Math.min(LONGEST_REST_MS, 2 * restMs);
+                restsUntilMs = nowMs + ThreadLocalRandom.current().nextLong(restMs / 2, restMs);
+                tried.retainAll(Set.of(current.node));
+            }
             if (!current.ended) {
                 current.connection.close();
             }
@@ -69,14 +78,14 @@ public final class SecondFeed {
     }
 
     private void connect(Node first) {
-        Node node = route.best(each -> each == first || each == lastTried);
+        Node node = route.best(each -> each == first || tried.contains(each));
         Request request = node == null || node.health() != Node.Health.WELL ? null : reader.nextRequest();
         if (node == null || request == null) {
-            lastTried = null;
-            restsUntilMs = Dispatcher.nowMs() + SHORTEST_REST_MS;
+            tried.clear();
+            restsUntilMs = Dispatcher.nowMs() + restMs;
             return;
         }
-        lastTried = node;
+        tried.add(node);
         Attempt attempt = new Attempt(node);
         current = attempt;
         attempt.connection.send(request, attempt);
@@ -89,6 +98,7 @@ public final class SecondFeed {
         private final long begunAtMs = Dispatcher.nowMs();
         private long heardAtMs = begunAtMs;
         private boolean isServed;
+        private boolean isRefused;
         private boolean ended;
 
         Attempt(Node node) {
@@ -99,6 +109,7 @@ public final class SecondFeed {
         @Override
         public void onHead(HttpResponse head) {
             isServed = head.status().code() == 200;
+            isRefused = !isServed;
         }
 
         @Override

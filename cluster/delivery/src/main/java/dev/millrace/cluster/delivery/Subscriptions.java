@@ -307,7 +307,12 @@ final class Subscriptions implements Ticks.Listener {
     }
 
     boolean takesSeconds() {
-        return races.haveRoom() && !slow && isHalfEmpty();
+        return races.haveRoom() && !slow && !isRobbed() && isHalfEmpty();
+    }
+
+    private boolean isRobbed() {
+        Member self = ticks.self();
+        return self != null && view.isRobbed(self);
     }
 
     static MillraceException noRoomForSeconds() {
@@ -328,7 +333,7 @@ final class Subscriptions implements Ticks.Listener {
             if (cutOff) {
                 subscription.fail(new MillraceException(
                         ErrorCode.UNAVAILABLE, "this node has had no tick for 2 s; resume on another node"));
-            } else if (subscription.isSecond() && !(races.areOn() && isHalfEmpty() && !subscription.isSlow())) {
+            } else if (subscription.isSecond() && !(races.areOn() && !isRobbed() && isHalfEmpty() && !subscription.isSlow())) {
                 subscription.fail(noRoomForSeconds());
             } else if (memory.isFull() && memory.usedBytes() > FEW_BYTES && subscription.isHoarding()) {
                 shed(subscription);
