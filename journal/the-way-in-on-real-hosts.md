@@ -9,3 +9,5 @@ Where do those requests wait: in the driver, on the network, or at a node? What 
 The first runs showed each of three drivers' tunnels at a full core, and the slow requests in the 200 ms after each whole second. So a second fleet asks what is left with ten drivers, which messages the nodes send, and what each race gains alone.
 
 That fleet showed the same few robbed hosts holding each second's slowest request for minutes. A third asks what keeping producers off them gains, with the rule switched on and off in turn on the same hosts.
+
+There, each move of the storm still had a request wait 100 to 220 ms for credit, and the load's first seconds waited on robbed hosts. A fourth asks whether a second node for each producer, and a first budget for races, end those.
