@@ -121,6 +121,7 @@ Each file records one design decision: the problem, what was tried and measured,
 - [helm-chart](helm-chart.md): The image, the chart and the dashboard
 - [python-client](python-client.md): The Python client
 - [races-on-real-hosts](races-on-real-hosts.md): The races on real hosts
+- [the-way-in-on-real-hosts](the-way-in-on-real-hosts.md): The way in, on real hosts: robbed hosts, and second nodes
 - [run-speed](run-speed.md): The speed of `run` over a large file
 - [slow-hosts-on-one-machine](slow-hosts-on-one-machine.md): Stolen time on one machine, and the trace of slow seconds
 - [queries-over-queries](queries-over-queries.md): Queries over queries
