@@ -278,10 +278,13 @@ class ProducerTest {
             CompletableFuture<Ack> small = send(producer);
             Received first = cluster.next();
             FakeNode second = cluster.nodes.get((cluster.nodes.indexOf(first.node()) + 1) % 3);
-            first.exchange().getResponseHeaders().add("Second-Node", second.url().getAuthority());
+            first.exchange()
+                    .getResponseHeaders()
+                    .add("Second-Node", second.url().getAuthority());
             first.ack();
             small.get();
-            assertThat(sendAndName(cluster, producer, 1, first.node().url().getAuthority()).node())
+            assertThat(sendAndName(cluster, producer, 1, first.node().url().getAuthority())
+                            .node())
                     .isSameAs(first.node());
 
             var unused = producer.send(Bytes.of(new byte[40_000]), RecordFormat.NDJSON);

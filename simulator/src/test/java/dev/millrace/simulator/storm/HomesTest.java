@@ -186,10 +186,13 @@ class HomesTest {
                 .mapToObj(producer -> cluster.takeSecondNode(entries[producer], new ProducerNumber("p" + producer, 0)))
                 .toList();
 
-        assertThat(seconds).doesNotContainNull().doesNotContain(cluster.machine(entries[0]).address());
+        assertThat(seconds)
+                .doesNotContainNull()
+                .doesNotContain(cluster.machine(entries[0]).address());
         assertThat(seconds.stream().distinct()).hasSizeBetween(16, 23);
         offer(2000, true, producer -> 7);
-        assertThat(cluster.takeSecondNode(entries[0], new ProducerNumber("p0", 0))).isNull();
+        assertThat(cluster.takeSecondNode(entries[0], new ProducerNumber("p0", 0)))
+                .isNull();
     }
 
     /** Slices of 3 ms are too short to be seen as stalls. */
@@ -220,8 +223,10 @@ class HomesTest {
     void whereAllHostsAreRobbedTheProducersGoToTheBetterHalf() {
         for (int ms = 0; ms < 8000; ms += 10) {
             cluster.world()
-                    .after(ms, () -> IntStream.range(0, NODES)
-                            .forEach(node -> cluster.machine(node).steal(node % 2 == 0 ? 1 : 3)));
+                    .after(
+                            ms,
+                            () -> IntStream.range(0, NODES)
+                                    .forEach(node -> cluster.machine(node).steal(node % 2 == 0 ? 1 : 3)));
         }
 
         offer(8000, true, producer -> producer);

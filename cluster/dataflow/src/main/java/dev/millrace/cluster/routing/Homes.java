@@ -107,8 +107,8 @@ public final class Homes {
     }
 
     private static Comparator<Member> orderOf(int tag, ToIntFunction<Member> reluctance) {
-        return Comparator.comparingInt(reluctance).thenComparingLong(
-                member -> HashCommon.murmurHash3((long) tag << Integer.SIZE | (member.id() + 1)));
+        return Comparator.comparingInt(reluctance)
+                .thenComparingLong(member -> HashCommon.murmurHash3((long) tag << Integer.SIZE | (member.id() + 1)));
     }
 
     /** The members are in the order of their pools. */

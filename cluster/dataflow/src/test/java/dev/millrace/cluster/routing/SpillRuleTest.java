@@ -20,8 +20,7 @@ class SpillRuleTest {
 
     private final List<Member> nodes = members(24);
     private final Map<Member, Double> delaysMs = new HashMap<>();
-    private final Member first =
-            Homes.placeIn(TAG, nodes, member -> 0, "n0").first();
+    private final Member first = Homes.placeIn(TAG, nodes, member -> 0, "n0").first();
     private final List<Member> children =
             Homes.placeIn(TAG, nodes, member -> 0, first.address()).children();
 
@@ -32,12 +31,12 @@ class SpillRuleTest {
     @ValueSource(ints = {1, 2, 3, 4, 24, 300})
     void spillsReachEveryNodeInFewSteps(int size) {
         List<Member> all = members(size);
-        Set<Member> reached = new HashSet<>(
-                Set.of(Homes.placeIn(TAG, all, member -> 0, "n0").first()));
+        Set<Member> reached =
+                new HashSet<>(Set.of(Homes.placeIn(TAG, all, member -> 0, "n0").first()));
         for (int steps = 0; 2 << steps <= size; steps++) {
             List.copyOf(reached)
-                    .forEach(node -> reached.addAll(Homes.placeIn(TAG, all, member -> 0, node.address())
-                            .children()));
+                    .forEach(node -> reached.addAll(
+                            Homes.placeIn(TAG, all, member -> 0, node.address()).children()));
         }
 
         assertThat(reached).hasSize(size);

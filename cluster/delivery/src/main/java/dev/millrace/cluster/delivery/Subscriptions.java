@@ -333,7 +333,8 @@ final class Subscriptions implements Ticks.Listener {
             if (cutOff) {
                 subscription.fail(new MillraceException(
                         ErrorCode.UNAVAILABLE, "this node has had no tick for 2 s; resume on another node"));
-            } else if (subscription.isSecond() && !(races.areOn() && !isRobbed() && isHalfEmpty() && !subscription.isSlow())) {
+            } else if (subscription.isSecond()
+                    && !(races.areOn() && !isRobbed() && isHalfEmpty() && !subscription.isSlow())) {
                 subscription.fail(noRoomForSeconds());
             } else if (memory.isFull() && memory.usedBytes() > FEW_BYTES && subscription.isHoarding()) {
                 shed(subscription);

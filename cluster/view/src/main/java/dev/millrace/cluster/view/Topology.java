@@ -76,7 +76,7 @@ public final class Topology {
         relays().forEach(relay -> duties[relay.id()]++);
         return active().stream()
                 .sorted(Comparator.comparing(view::isRobbed)
-.thenComparing(member -> view.voters().contains(member.address()))
+                        .thenComparing(member -> view.voters().contains(member.address()))
                         .thenComparingInt(member -> duties[member.id()])
                         .thenComparingInt(member -> HashCommon.murmurHash3(member.id() + 1)))
                 .toList();
