@@ -52,13 +52,11 @@ public final class CutSum {
             top = Math.max(
                     -MOST_EXPONENT, Math.min(MOST_EXPONENT, largest == 0 ? 0 : Math.getExponent(largest) + HEADROOM));
         }
-        if (isFinished) {
+        if (isFinished || !allFit(values, count)) {
             return false;
-        } else if (add(values, places, count, 1)) {
-            return true;
         }
-        add(values, places, count, -1);
-        return false;
+        add(values, places, count);
+        return true;
     }
 
     /** Makes the first so many states ordinary ones. It then adds no more, until it is {@linkplain #reset reset}. */
@@ -90,27 +88,34 @@ public final class CutSum {
         isFinished = false;
     }
 
-    /** Returns whether all the values fit. Integers wrap, so the opposite sign undoes it even if they do not. */
-    private boolean add(double[] values, int[] places, int count, long sign) {
-        long most = Double.doubleToRawLongBits(Math.scalb(1.0, top)) - 1;
-        long least = Double.doubleToRawLongBits(Math.scalb(1.0, top - 1 - SPREAD));
+    private boolean allFit(double[] values, int count) {
+        // Without the sign, and moved so that a signed comparison does.
+        long least = Double.doubleToRawLongBits(Math.scalb(1.0, top - 1 - SPREAD)) << 1;
+        long span = ((Double.doubleToRawLongBits(Math.scalb(1.0, top)) << 1) - least) ^ Long.MIN_VALUE;
+        long shift = Long.MIN_VALUE - least;
+        for (int i = 0; i < count; i++) {
+            long size = Double.doubleToRawLongBits(values[i]) << 1;
+            if (size + shift >= span && size != 0) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void add(double[] values, int[] places, int count) {
         double upperCutter = cutter(1);
         double lowerCutter = cutter(2);
         long[] words = cells.words;
-        long misfits = 0;
+        int first = offset;
         for (int i = 0; i < count; i++) {
             double value = values[i];
             double upper = value + upperCutter;
             double lower = (value - (upper - upperCutter)) + lowerCutter;
-            int at = places[i] + offset;
-            words[at] += sign;
-            words[at + 1] += sign * Double.doubleToRawLongBits(upper);
-            words[at + 2] += sign * Double.doubleToRawLongBits(lower);
-            long size = Double.doubleToRawLongBits(value) & Long.MAX_VALUE;
-            // Zero fits too.
-            misfits |= (most - size) | ((size - least) & -size);
+            int at = places[i] + first;
+            words[at + 2] += Double.doubleToRawLongBits(lower);
+            words[at]++;
+            words[at + 1] += Double.doubleToRawLongBits(upper);
         }
-        return misfits >= 0;
     }
 
     /** Adding it to a value rounds that to the part's last bit. The sum's own bits are then the cutter's, plus the part as an integer. */

@@ -20,10 +20,10 @@ final class DoubleSum extends Sum {
     private static final int FLAG_BITS = 2;
 
     @Override
-    void addValues(ColumnVector values, int[] rows, int[] cells, int count, Cells into, int offset) {
+    void addValues(ColumnVector values, int[] rows, int[] cells, int first, int end, Cells into, int offset) {
         long[] words = into.words;
         double[] doubles = values.doubles;
-        for (int i = 0; i < count; i++) {
+        for (int i = first; i < end; i++) {
             add(into, words, cells[i] + offset, doubles[rows[i]]);
         }
     }

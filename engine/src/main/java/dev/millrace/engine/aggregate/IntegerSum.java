@@ -14,8 +14,8 @@ final class IntegerSum extends Sum {
     private static final int WRAPS = 2;
 
     @Override
-    void addValues(ColumnVector values, int[] rows, int[] cells, int count, Cells into, int offset) {
-        for (int i = 0; i < count; i++) {
+    void addValues(ColumnVector values, int[] rows, int[] cells, int first, int end, Cells into, int offset) {
+        for (int i = first; i < end; i++) {
             add(into.words, cells[i] + offset, values.longs[rows[i]]);
         }
     }

@@ -7,6 +7,9 @@ import dev.millrace.sql.plan.Aggregate;
 abstract class Sum implements AggregateState {
     static final int WORDS = 3;
 
+    /** So many cells stay in the nearest cache between two passes. */
+    private static final int ROWS_AT_ONCE = 256;
+
     @Override
     public final int wordCount() {
         return WORDS;
@@ -14,12 +17,23 @@ abstract class Sum implements AggregateState {
 
     @Override
     public final void accumulate(Arguments arguments, int[] rows, int[] cells, int count, Cells into, int offset) {
-        long[] words = into.words;
-        for (int i = 0; i < count; i++) {
-            words[cells[i] + offset]++;
+        for (int first = 0; first < count; first += ROWS_AT_ONCE) {
+            int end = Math.min(count, first + ROWS_AT_ONCE);
+            countAndFetch(cells, first, end, into, offset);
+            addValues(arguments.values(), rows, cells, first, end, into, offset);
         }
-        // That short loop has fetched the cells, many at a time.
-        addValues(arguments.values(), rows, cells, count, into, offset);
+    }
+
+    /** This short loop fetches the cells many at a time. One in four ends in another cache line. */
+    private static void countAndFetch(int[] cells, int first, int end, Cells into, int offset) {
+        long[] words = into.words;
+        long read = 0;
+        for (int i = first; i < end; i++) {
+            int at = cells[i] + offset;
+            read |= words[at + WORDS - 1];
+            words[at]++;
+        }
+        into.warmed = (int) read;
     }
 
     @Override
@@ -49,7 +63,7 @@ abstract class Sum implements AggregateState {
         return overflows;
     }
 
-    abstract void addValues(ColumnVector values, int[] rows, int[] cells, int count, Cells into, int offset);
+    abstract void addValues(ColumnVector values, int[] rows, int[] cells, int first, int end, Cells into, int offset);
 
     abstract void addTotal(Cells from, int fromAt, Cells into, int at);
 

@@ -164,6 +164,9 @@ final class RangedKey implements Grouping {
     /** Lists the positions of the others, and returns how many they are. */
     private int assignInRanges(
             ColumnVector key, long[] codes, int[] rows, int[] slots, int count, int[] cells, int[] others) {
+        if (count > 0 && !key.mayHaveNulls && Arrays.mismatch(slots, 0, count - 1, slots, 1, count) < 0) {
+            return assignInRange(slots[0], codes, rows, count, cells, others);
+        }
         long[] ranges = rangeOfSlot;
         byte[] marked = marks;
         int otherCount = 0;
@@ -172,6 +175,28 @@ final class RangedKey implements Grouping {
             cells[i] = cell;
             if (cell < 0) {
                 others[otherCount++] = i;
+            }
+        }
+        return otherCount;
+    }
+
+    /** The same where one fold has all the rows, as a hot one often does. */
+    private int assignInRange(int slot, long[] codes, int[] rows, int count, int[] cells, int[] others) {
+        byte[] marked = marks;
+        long least = rangeOfSlot[WORDS * slot];
+        int length = (int) rangeOfSlot[WORDS * slot + 1];
+        int firstCell = cellAt(rangeOfSlot, slot, 0);
+        int firstMark = (int) (rangeOfSlot[WORDS * slot + 2] >>> Integer.SIZE);
+        int cellWords = (int) rangeOfSlot[WORDS * slot + 2];
+        int otherCount = 0;
+        for (int i = 0; i < count; i++) {
+            long offset = codes[rows[i]] - least;
+            if (offset < 0 || offset >= length) {
+                cells[i] = NO_CELL;
+                others[otherCount++] = i;
+            } else {
+                marked[firstMark + (int) offset] = 1;
+                cells[i] = firstCell + (int) offset * cellWords;
             }
         }
         return otherCount;

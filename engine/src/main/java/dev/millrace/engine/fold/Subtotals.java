@@ -71,8 +71,11 @@ final class Subtotals {
         if (!hasCodes(first, count) || !hasCodes(last, count)) {
             return false;
         }
-        findCells(codesOf(first), codesOf(last), count, work.cells, work.positions);
-        firstRows.add(batch, work.positions, 0, usedPlaces.size() - firstRows.count);
+        int newCount = findCells(codesOf(first), codesOf(last), count, work.cells, work.positions);
+        for (int i = 0; i < newCount; i++) {
+            usedPlaces.add(placeOf(codesOf(first)[work.positions[i]]));
+        }
+        firstRows.add(batch, work.positions, 0, newCount);
         if (firstRows.count * layout.wordCount() > cells.capacity()) {
             cells.resize(Math.min(MOST_GROUPS, 2 * firstRows.count) * layout.wordCount());
         }
@@ -107,20 +110,24 @@ final class Subtotals {
                 + tile.retainedBytes();
     }
 
-    /** Lists the rows that begin groups too. */
-    private void findCells(long[] firsts, long[] lasts, int count, int[] into, int[] newRows) {
+    /** Lists the rows that begin groups too. The loop calls nothing, so that its variables stay in registers. */
+    private int findCells(long[] firsts, long[] lasts, int count, int[] into, int[] newRows) {
         long[] table = places;
+        int cellWords = layout.wordCount();
+        int knownCount = firstRows.count;
+        int newCount = 0;
         for (int row = 0; row < count; row++) {
-            int place = placeOf(firsts[row]);
-            if (table[place] != firsts[row] || table[place + 1] != lasts[row]) {
-                table[place] = firsts[row];
+            long first = firsts[row];
+            int place = placeOf(first);
+            if (table[place] != first || table[place + 1] != lasts[row]) {
+                table[place] = first;
                 table[place + 1] = lasts[row];
-                table[place + 2] = (long) usedPlaces.size() * layout.wordCount();
-                newRows[usedPlaces.size() - firstRows.count] = row;
-                usedPlaces.add(place);
+                table[place + 2] = (long) (knownCount + newCount) * cellWords;
+                newRows[newCount++] = row;
             }
             into[row] = (int) table[place + 2];
         }
+        return newCount;
     }
 
     /** Only a sum of doubles ever uses its {@link CutSum}. */

@@ -7,6 +7,7 @@ import dev.millrace.records.wire.MalformedBytesException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 
 /** Integers stored as bit-packed distances from the least of them. An instance is a reusable view of one such run. */
 final class PackedLongs {
@@ -110,28 +111,54 @@ final class PackedLongs {
     }
 
     void unpack(long[] into, int at) {
-        // Locals, and no test for the array's end, let the compiler keep this loop to a few instructions.
+        if (isOneValue()) {
+            Arrays.fill(into, at, at + count, base);
+            return;
+        }
+        int loadable = loadableCount();
+        int first = width <= Long.SIZE / 4 ? unpackByFours(loadable, into, at) : 0;
+        unpackSingly(first, loadable, into, at);
+        for (int i = loadable; i < count; i++) {
+            into[at + i] = get(i);
+        }
+    }
+
+    /** A request often has one tenant or region throughout. */
+    private boolean isOneValue() {
+        int last = offset + ChunkFormat.bytesFor(count) - 1;
+        return width == 1
+                && last > offset
+                && array[offset] == 0
+                && Arrays.mismatch(array, offset, last, array, offset + 1, last + 1) < 0;
+    }
+
+    /** Four values begin at a byte, or in the middle of one if their width is odd, so one load has them all. Returns how many it took. */
+    private int unpackByFours(int end, long[] into, int at) {
+        // Locals, and no test for the array's end, let the compiler keep these loops to a few instructions.
         byte[] source = array;
         long mask = mask();
         long least = base;
         int start = offset;
         int step = width;
-        int loadable = loadableCount();
         int first = 0;
-        if (step <= MAX_UNALIGNED_WIDTH / 4) {
-            for (int bit = 0; first < loadable - 3; first += 4, bit += 4 * step) {
-                long word = (long) WORDS.get(source, start + (bit >>> 3)) >>> (bit & 7);
-                into[at + first] = least + (word & mask);
-                into[at + first + 1] = least + ((word >>>= step) & mask);
-                into[at + first + 2] = least + ((word >>>= step) & mask);
-                into[at + first + 3] = least + ((word >>> step) & mask);
-            }
+        for (int bit = 0; first < end - 3; first += 4, bit += 4 * step) {
+            long word = (long) WORDS.get(source, start + (bit >>> 3)) >>> (bit & 7);
+            into[at + first] = least + (word & mask);
+            into[at + first + 1] = least + ((word >>>= step) & mask);
+            into[at + first + 2] = least + ((word >>>= step) & mask);
+            into[at + first + 3] = least + ((word >>> step) & mask);
         }
-        for (int i = first, bit = first * step; i < loadable; i++, bit += step) {
+        return first;
+    }
+
+    private void unpackSingly(int first, int end, long[] into, int at) {
+        byte[] source = array;
+        long mask = mask();
+        long least = base;
+        int start = offset;
+        int step = width;
+        for (int i = first, bit = first * step; i < end; i++, bit += step) {
             into[at + i] = least + (((long) WORDS.get(source, start + (bit >>> 3)) >>> (bit & 7)) & mask);
-        }
-        for (int i = loadable; i < count; i++) {
-            into[at + i] = get(i);
         }
     }
 
