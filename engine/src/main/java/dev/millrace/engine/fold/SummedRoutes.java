@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * tried ever more seldom.
  */
 final class SummedRoutes {
-    /** A batch that begins with a smaller block has too few rows for each group. */
+    /** A batch with only smaller blocks has too few rows for each group. */
     private static final int FEWEST_ROWS = Pairs.CAPACITY / 2;
 
     private static final int FEWEST_KEYS = 16;
@@ -49,6 +49,10 @@ final class SummedRoutes {
     private boolean hasChosen;
     private int batchesToPass;
     private int lastPassed;
+    private long batchBytes;
+
+    /** Of the last batch that did not pay. It says nothing of one that is far larger. */
+    private long unpaidBytes;
 
     SummedRoutes(PredicateIndex index, Slots<Template> templates, FoldWorkspace work) {
         this.index = index;
@@ -57,8 +61,9 @@ final class SummedRoutes {
     }
 
     /** The workspace has subtotals for one scope at a time, so only that of all a stream's rows may use them. */
-    void onBatch(boolean maySum) {
+    void onBatch(boolean maySum, long bytes) {
         hasChosen = !maySum;
+        batchBytes = bytes;
         routes.forEach(route -> route.setClosed(false));
         routes.clear();
         subtotals = null;
@@ -72,10 +77,12 @@ final class SummedRoutes {
 
     /** Returns the routes that need not see the block. */
     List<KeyRoute> take(RowBlock block, Map<Lane, Destination> destinations) {
-        if (!hasChosen && block.count >= FEWEST_ROWS && batchesToPass-- <= 0) {
-            choose(destinations);
+        if (!hasChosen && block.count >= FEWEST_ROWS) {
+            hasChosen = true;
+            if (batchesToPass-- <= 0 || batchBytes > 2 * unpaidBytes) {
+                choose(destinations);
+            }
         }
-        hasChosen = true;
         if (isUnderWay() && !subtotals().hasRoomForABlock()) {
             flush();
         }
@@ -97,7 +104,7 @@ final class SummedRoutes {
         if (hasRows) {
             flush();
         }
-        onBatch(false);
+        onBatch(false, 0);
         return hasRows;
     }
 
@@ -127,6 +134,7 @@ final class SummedRoutes {
         if (routes.size() < 2) {
             routes.clear();
             batchesToPass = MOST_BATCHES_PASSED / 16;
+            unpaidBytes = Integer.MAX_VALUE;
             return;
         }
         Subtotals last = work.subtotals;
@@ -186,6 +194,7 @@ final class SummedRoutes {
         double spent = totals.rowCount * summingWork(totals) + groupCount * (forARow + GROUP_WORK);
         lastPassed = spent < forARow * totals.rowCount ? 0 : Math.min(MOST_BATCHES_PASSED, 1 + 2 * lastPassed);
         batchesToPass = lastPassed;
+        unpaidBytes = batchBytes;
         work.effort.add((long) (groupCount * (forARow + GROUP_WORK)));
         work.effort.takeUncharged();
         totals.clear();
