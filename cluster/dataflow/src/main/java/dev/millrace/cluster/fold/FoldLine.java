@@ -113,6 +113,7 @@ final class FoldLine {
         task.presentTime = view.time();
         task.tickPeriodMs = view.tickPeriodMs();
         task.sending = sending();
+        task.spareShare = node.headway().spareShare();
         return task;
     }
 

@@ -78,6 +78,9 @@ final class FoldTask {
 
     Sending sending = Sending.EARLY;
 
+    /** As {@link dev.millrace.cluster.runtime.Headway#spareShare}. */
+    double spareShare = 1;
+
     private final List<Input> inputs;
     private final Consumer<LanePartial> output;
     private final List<OpenPartial> own = new ArrayList<>(0);
@@ -203,7 +206,7 @@ final class FoldTask {
                 && ((next == inputs.size()
                                 && !hasTail(partial.lane)
                                 && (bench.takeTurnToGoAhead(partial, leftMs) || leftMs <= tickPeriodMs))
-                        || bench.isWorthSending(partial, leftMs));
+                        || bench.isWorthSending(partial, leftMs, spareShare));
     }
 
     private boolean hasTail(Lane lane) {

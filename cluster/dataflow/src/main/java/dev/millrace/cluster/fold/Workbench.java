@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.ObjLongConsumer;
 
 /** What a worker's queue alone may touch: a copy of the mega graph, and the partials that live batches are being added to. */
@@ -23,6 +22,31 @@ final class Workbench {
     /** In a millisecond about so much of a partial is finished, sent and merged, on cores that have other work too. */
     private static final long BYTES_PER_MS = 25_000;
 
+    /** After going ahead in vain, so many epochs pass before it is tried again. */
+    private static final int EPOCHS_AFTER_A_VAIN_TRY = 16;
+
+    /** The last epoch of a lane whose bulk went ahead. */
+    private static final class Ahead {
+        final long epochEnd;
+        long bulkBytes;
+        long restBytes;
+
+        Ahead(long epochEnd) {
+            this.epochEnd = epochEnd;
+        }
+
+        void onFinished(long bytes) {
+            restBytes += bulkBytes == 0 ? 0 : bytes;
+            bulkBytes = bulkBytes == 0 ? bytes : bulkBytes;
+        }
+
+        /** At a high rate the last few ticks meet nearly every group again, so all would be merged twice and be no sooner. */
+        boolean rulesOut(OpenPartial partial) {
+            long epochs = 4 * restBytes > 3 * bulkBytes ? EPOCHS_AFTER_A_VAIN_TRY : 0;
+            return partial.epochEnd - epochEnd <= epochs * partial.lane.epochEnd(0);
+        }
+    }
+
     final MegaGraph graph;
     final ObjLongConsumer<Work> counter;
     final List<OpenPartial> live = new ArrayList<>();
@@ -35,20 +59,22 @@ final class Workbench {
     /** By lane, the largest of the last few partials. */
     private final Map<Lane, Long> usualBytes = new EnumMap<>(Lane.class);
 
-    /** By lane, the end of the last epoch whose bulk went ahead. */
-    private final Map<Lane, Long> sentAheadOf = new EnumMap<>(Lane.class);
+    private final Map<Lane, Ahead> ahead = new EnumMap<>(Lane.class);
 
     Workbench(int partitions, ObjLongConsumer<Work> counter) {
         this.counter = counter;
         graph = Engine.newGraph(partitions);
     }
 
-    /** It is not, if it would grow by less than half before it goes anyway. */
-    boolean isWorthSending(OpenPartial partial, long leftMs) {
+    /**
+     * It is not, if it would grow by less than half before it goes anyway.
+     *
+     * @param spareShare the fuller the cores are, the more work a partial must hold
+     */
+    boolean isWorthSending(OpenPartial partial, long leftMs, double spareShare) {
         long openForMs = partial.name.dueAt() - leftMs - partial.firstAcceptedAt;
-        return partial.work >= MOST_UNSENT_WORK
-                && partial.work >= UNSENT_WORK_FOR_A_BYTE * usualBytes.getOrDefault(partial.lane, 0L)
-                && 2 * (leftMs - takesMs(partial)) >= openForMs;
+        long leastWork = Math.max(MOST_UNSENT_WORK, UNSENT_WORK_FOR_A_BYTE * usualBytes.getOrDefault(partial.lane, 0L));
+        return spareShare * partial.work >= leastWork && 2 * (leftMs - takesMs(partial)) >= openForMs;
     }
 
     /**
@@ -56,8 +82,12 @@ final class Workbench {
      * the last few ticks add.
      */
     boolean takeTurnToGoAhead(OpenPartial partial, long leftMs) {
-        return leftMs <= takesMs(partial)
-                && !Objects.equals(sentAheadOf.put(partial.lane, partial.epochEnd), partial.epochEnd);
+        Ahead last = ahead.get(partial.lane);
+        boolean goes = leftMs <= takesMs(partial) && (last == null || !last.rulesOut(partial));
+        if (goes) {
+            ahead.put(partial.lane, new Ahead(partial.epochEnd));
+        }
+        return goes;
     }
 
     private long takesMs(OpenPartial partial) {
@@ -67,6 +97,10 @@ final class Workbench {
 
     void onFinished(LanePartial partial) {
         usualBytes.merge(partial.lane(), partial.byteCount(), (usual, now) -> Math.max(now, usual - usual / 8));
+        Ahead last = ahead.get(partial.lane());
+        if (last != null && last.epochEnd == partial.epochEnd() && !partial.spare()) {
+            last.onFinished(partial.byteCount());
+        }
     }
 
     static long bytesIn(List<OpenPartial> partials) {
