@@ -2,6 +2,8 @@ package dev.millrace.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.records.encoding.RowsReader;
+import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,6 +39,22 @@ class SubtotalsTest {
         assertThat(fold(few, few.size()).work).isLessThan(fold(few, SMALL_BATCH).work * 9 / 10);
         List<Object[]> many = rows(200_000, i -> row(random.nextInt(1_000_000), 1, random));
         assertThat(fold(many, 2000).work).isLessThan(fold(many, SMALL_BATCH).work * 2);
+    }
+
+    @Test
+    void neitherASmallFirstRequestNorASmallBatchBeforeKeepsALargeBatchFromThem() {
+        addTotalsBy("k", String::valueOf);
+        Random random = new Random(1);
+        List<Object[]> few = rows(40_000, i -> row(random.nextInt(100), 1 + random.nextDouble(), random));
+        Bytes scattered = stream.encode(rows(2000, i -> row(i, 1, random)));
+        Bytes small = stream.encode(few.subList(0, 100));
+        Bytes large = stream.encode(few);
+        Bytes joined = new ByteWriter().putRaw(small).putRaw(large).view();
+        long ideal = fold(List.of(scattered, small)).work + fold(List.of(large)).work;
+
+        Folded folded = fold(List.of(scattered, joined));
+        assertThat(folded.work).isLessThan(ideal * 21 / 20);
+        assertThat(folded.contents).isEqualTo(fold(List.of(scattered, small, large)).contents);
     }
 
     @Test
@@ -98,14 +116,21 @@ class SubtotalsTest {
     }
 
     private Folded fold(List<Object[]> rows, int batchRows) {
+        return fold(IntStream.iterate(0, first -> first < rows.size(), first -> first + batchRows)
+                .mapToObj(first -> stream.encode(rows.subList(first, Math.min(rows.size(), first + batchRows))))
+                .toList());
+    }
+
+    private Folded fold(List<Bytes> batches) {
         MegaGraph graph = Engine.newGraph(1);
         for (int id = 0; id < selects.size(); id++) {
             graph.add(stream.query(id, 0, 1, selects.get(id)));
         }
         MegaGraph.Fold fold = graph.open(Lane.WHOLE_SECONDS, NOW + 1000);
-        for (int first = 0; first < rows.size(); first += batchRows) {
-            Bytes batch = stream.encode(rows.subList(first, Math.min(rows.size(), first + batchRows)));
+        long first = 0;
+        for (Bytes batch : batches) {
             graph.fold(new LoggedRows(0, stream.schema(), NOW, first, batch, new int[0]), List.of(fold));
+            first += RowsReader.countRows(batch);
         }
         return new Folded(PartialContents.of(Lane.WHOLE_SECONDS, fold.finish().get(0)), graph.work());
     }

@@ -10,6 +10,7 @@ import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -33,6 +34,20 @@ class RoundTripTest {
             assertThat(RowsChecker.check(schema, bytes).rowCount()).isEqualTo(expected.size());
             assertThat(RandomRows.decode(schema, bytes)).as("seed %d", seed).isEqualTo(expected);
             assertThat(RandomRows.decode(schema, rewrite(schema, bytes))).isEqualTo(expected);
+        }
+    }
+
+    @Test
+    void valuesOfEveryWidthComeBackWhereverTheOnlyOddOneIs() {
+        Schema schema = RandomRows.schemaOf(ColumnType.BIGINT, ColumnType.BIGINT);
+        for (int width = 1; width <= Long.SIZE; width++) {
+            for (int odd = 0; odd < 70; odd++) {
+                List<List<Object>> rows = new ArrayList<>(Collections.nCopies(70, List.of(5L, 5L)));
+                rows.set(odd, List.of(5 + (-1L >>> -width), 5L));
+                Bytes bytes =
+                        RandomRows.encode(new RowsWriter(schema.types()), rows).bytes();
+                assertThat(RandomRows.decode(schema, bytes)).isEqualTo(rows);
+            }
         }
     }
 

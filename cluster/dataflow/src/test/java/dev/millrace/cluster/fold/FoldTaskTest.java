@@ -25,6 +25,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class FoldTaskTest {
     private static final long SECOND = 1_000_000;
@@ -41,6 +43,7 @@ class FoldTaskTest {
     private long nextKey;
     private long presentTime;
     private long tickPeriodMs;
+    private double spareShare = 1;
     private FoldTask.Sending sending = FoldTask.Sending.EARLY;
 
     @Test
@@ -91,6 +94,13 @@ class FoldTaskTest {
         sending = FoldTask.Sending.SPARING;
         foldMuchWork();
         assertThat(summary()).noneMatch(partial -> partial.startsWith("WHOLE"));
+    }
+
+    @Test
+    void andLaterByOneWhoseCoresAreFilling() {
+        spareShare = 0.6;
+        foldMuchWork();
+        assertThat(summary()).contains("WHOLE_SECONDS [1, 2, 3, 4, 5, 6, 7]");
     }
 
     @Test
@@ -147,6 +157,19 @@ class FoldTaskTest {
         assertThat(summary())
                 .filteredOn(partial -> partial.startsWith("WHOLE"))
                 .containsExactly("WHOLE_SECONDS [1500, 1997]", "WHOLE_SECONDS [1998, 1999]");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, 2", "4000, 1"})
+    void andAgainOnlyIfThatLeftMuchLessForTheEnd(int lastRows, int nextPartials) {
+        add("SELECT k, COUNT(*)" + WINDOWS + ", k");
+        run(false, SECOND + 1000, batch(999, 14_000));
+        for (int end = 2000; end <= 3000; end += 1000) {
+            sent.clear();
+            run(false, SECOND + end - 2, batch(end - 3, 4000));
+            run(false, SECOND + end, batch(end - 1, lastRows));
+        }
+        assertThat(summary()).filteredOn(partial -> partial.startsWith("WHOLE")).hasSize(nextPartials);
     }
 
     @Test
@@ -215,6 +238,7 @@ class FoldTaskTest {
         task.presentTime = presentTime;
         task.tickPeriodMs = tickPeriodMs;
         task.sending = sending;
+        task.spareShare = spareShare;
         for (boolean done = false; !done; ) {
             done = task.advance(bench, 1);
         }
