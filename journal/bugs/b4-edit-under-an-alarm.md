@@ -9,7 +9,15 @@
 **One trial.** That made three trials which could compile the same rules: for replacements, for unchanged readers and for sinks. There is now one, of the pending rules and all above them, which is made again only when
 another rule must start afresh. It leaves backfills out. A request that replaces one rule and creates many now compiles the new ones twice, as one with a sink already did.
 
-**What is left.** A `CREATE OR REPLACE` of the query alone has no other rule's text at hand. It is accepted, and `status` then names the alarm as outdated. The sequencer could ask `AlarmFit` of each stored alarm above it, with the traits of the new plan.
-That was not built, and `andSoIsTheSameEditInAStatementOfItsOwn` is marked.
+**A statement of its own.** A `CREATE OR REPLACE` of the query alone has no other rule's text at hand, and was accepted. The stored plans are enough, though: `AlarmsAbove` asks `AlarmFit` of each alarm above it, with the traits that the request would leave.
+Three more of the kind were found on the way. An alarm could be created while such a replacement waited to take over, or earlier in its request, and two replacements could be harmless only one at a time.
 
-**Test.** `RulesAsCodeTest.anEditThatKeepsAnUnchangedAlarmFromClearingIsRefused`.
+| Where to ask | Verdict |
+|---|---|
+| In the sequencer | It would have no race. But it would solve conditions on every voter's loop, for thousands of alarms, and the solver would become a part of the log's format |
+| In the compiler's snapshot | Every request would copy all waiting replacements and replaced rules |
+| **After compiling** | Chosen. The loop gathers only the layers concerned, from a fresh view, and the queue judges them. A replacement takes a tick longer |
+
+Two requests that cross can still both pass, and `status` then names the alarm. An alarm that a request creates before a `CASCADE` is judged only by the statements before it.
+
+**Tests.** `RulesAsCodeTest.anEditThatKeepsAnUnchangedAlarmFromClearingIsRefused`, the two after it, and `ReplacementsUnderAlarmsTest`.

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.sql.syntax.RuleSet;
-import dev.millrace.testkit.KnownBug;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -442,7 +441,6 @@ class RulesAsCodeTest {
     }
 
     @Test
-    @KnownBug(value = "B4", shows = "Expecting code to raise a throwable")
     void andSoIsTheSameEditInAStatementOfItsOwn() {
         scene.sql(
                 0,

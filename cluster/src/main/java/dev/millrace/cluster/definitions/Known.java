@@ -13,7 +13,6 @@ import dev.millrace.sql.Cohorts;
 import dev.millrace.sql.plan.Derivation;
 import dev.millrace.sql.plan.OwnTime;
 import dev.millrace.sql.plan.ResultSchema;
-import dev.millrace.sql.plan.RowTraits;
 import dev.millrace.sql.plan.StoredPlan;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -39,7 +38,7 @@ final class Known implements Cohorts {
     /** Of the derived streams that have been asked about. Layers may share their inputs many times over. */
     private final Map<Integer, OwnTime> ownTimes = new HashMap<>();
 
-    private final Map<Integer, RowTraits> traits = new HashMap<>();
+    private final Layers layers = new Layers(this::layerNamed);
 
     private final Set<Long> stopped = new HashSet<>();
     private final Map<String, QueryInfo> understudies = new HashMap<>();
@@ -90,7 +89,7 @@ final class Known implements Cohorts {
         QueryInfo newest = newestOf(name);
         return newest == null || (newest.isDropped() && newest.ending() == QueryInfo.Ending.DROPPED)
                 ? null
-                : ResultSchema.of(planOf(newest), newest.columnNames()).with(ownTimeOf(newest), traitsOf(newest));
+                : ResultSchema.of(planOf(newest), newest.columnNames()).with(ownTimeOf(newest), layers.traitsOf(layerOf(newest)));
     }
 
     /** A reader has stored which of its inputs' columns may have absences. A replacement under it may have brought more. */
@@ -145,24 +144,13 @@ final class Known implements Cohorts {
         return Objects.requireNonNull(ownTimes.get(streamId));
     }
 
-    private RowTraits traitsOf(QueryInfo query) {
-        int streamId = query.registration().streamId();
-        Derivation derivation = derivations.get(streamId);
-        if (derivation != null && !traits.containsKey(streamId)) {
-            // As above, the first entry ends a recursion.
-            traits.put(streamId, RowTraits.plain(derivation.inputs().get(0).cadence()));
-            traits.put(
-                    streamId,
-                    RowTraits.of(
-                            derivation,
-                            derivation.inputs().stream().map(this::traitsOf).toList()));
-        }
-        return RowTraits.of(query.registration().wholePlan(), traits.get(streamId));
+    private Layers.Layer layerOf(QueryInfo query) {
+        return new Layers.Layer(query.registration().wholePlan(), derivationOf(query));
     }
 
-    private RowTraits traitsOf(Derivation.Input input) {
-        QueryInfo query = newestOf(input.query());
-        return query == null ? RowTraits.plain(input.cadence()) : traitsOf(query);
+    private Layers.@Nullable Layer layerNamed(Name name) {
+        QueryInfo query = newestOf(name);
+        return query == null ? null : layerOf(query);
     }
 
     @Override

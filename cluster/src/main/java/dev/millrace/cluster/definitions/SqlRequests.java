@@ -230,9 +230,17 @@ public final class SqlRequests {
         Runnable submitMarked = defined.backfills().isEmpty()
                 ? () -> queueOf(request).submit(() -> prepare.apply(definitions), Runnable::run)
                 : submit;
-        return new ClosedWindows(ticks, statements, fail)
+        Runnable goOn = new ClosedWindows(ticks, statements, fail)
                 .before(() -> orders.find(
                         loop, ticks.view(), alarms, () -> loop.contain(orders.any() ? submitMarked : submit, fail)));
+        return new AlarmsAbove(statements, known)
+                .before(
+                        () -> loop.contain(goOn, fail),
+                        ticks,
+                        viewIsFresh || known.gaveCohorts(),
+                        queueOf(request),
+                        refusal -> refuseForGood(request, refusal, true),
+                        fail);
     }
 
     /** A voter of the seventh edition would store the word in place of the path. */

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -137,13 +138,19 @@ final class OutdatedQueriesTest {
         Site site = new Site(new World(2), 0);
         String input =
                 "QUERY q AS SELECT MAX(v) AS v FROM TUMBLE(s, accepted_at, INTERVAL '1' SECOND) GROUP BY window_end";
-        site.sql(Site.ADMIN, "CREATE STREAM s (v INT); CREATE " + input + "; CREATE ALARM a ON q RAISE WHEN v > 5");
+        site.sql(Site.ADMIN, "CREATE STREAM s (v INT); CREATE " + input);
 
-        for (String having : List.of(" HAVING MAX(v) > 5", "")) {
-            site.sql(Site.ADMIN, "CREATE OR REPLACE " + input + having);
-            site.runFor(8_000);
-            assertThat(namedByStatus(site)).isEqualTo(having.isEmpty() ? List.of() : List.of("a"));
-        }
+        // Either is refused after the other, so they come at once.
+        Stream.of("CREATE ALARM a ON q RAISE WHEN v > 5", "CREATE OR REPLACE " + input + " HAVING MAX(v) > 5")
+                .map(statement -> site.as(Site.ADMIN).sql(statement, null))
+                .toList()
+                .forEach(site::await);
+        site.runFor(8_000);
+        assertThat(namedByStatus(site)).containsExactly("a");
+
+        site.sql(Site.ADMIN, "CREATE OR REPLACE " + input);
+        site.runFor(8_000);
+        assertThat(namedByStatus(site)).isEmpty();
     }
 
     private static Site levelSeven() throws IOException {

@@ -29,6 +29,18 @@ public final class AlarmFit {
         screen = Screen.of(source, read == null ? null : read.screen());
     }
 
+    /** Why an alarm that has been planned could not work on rows with these traits, if so. */
+    public static @Nullable String obstacleTo(QueryPlan.Alarm alarm, RowTraits read) {
+        AlarmRule.OnCondition rule =
+                alarm.rule() instanceof AlarmRule.OnRaised ? null : alarm.rule().conditions();
+        if (rule == null) {
+            return null;
+        }
+        AlarmFit fit = new AlarmFit(alarm.source(), rule, read);
+        String obstacle = fit.obstacleToClearing();
+        return obstacle != null || alarm.rule() instanceof AlarmRule.OnRows ? obstacle : fit.obstacleOnWindows();
+    }
+
     /** Whether it has a hold that only rows can keep up, so that each window without one would break it. */
     public boolean needsRowsToHold() {
         return triggers()
