@@ -78,7 +78,8 @@ public record Report(
             String format,
             boolean shuffle,
             @Nullable String mix,
-            int nearMisses) {
+            int nearMisses,
+            String time) {
         static Run of(Settings settings, int nodes) {
             Load load = settings.load();
             return new Run(
@@ -94,7 +95,8 @@ public record Report(
                     settings.format().name().toLowerCase(Locale.ROOT),
                     load.shuffled(),
                     settings.mix(),
-                    settings.nearMisses());
+                    settings.nearMisses(),
+                    settings.onMeasuredTime() ? "measured" : "arrival");
         }
     }
 

@@ -3,6 +3,7 @@ package dev.millrace.bench;
 import dev.millrace.bench.fault.FaultPlan;
 import dev.millrace.bench.mix.Mixes;
 import dev.millrace.bench.scenario.Scenario;
+import dev.millrace.bench.subject.MeasuredStorm;
 import dev.millrace.bench.subject.MixSubject;
 import dev.millrace.bench.subject.StormSubject;
 import dev.millrace.bench.subject.Subject;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param plot where to draw the run, as SVG
  * @param mix the name of the mix that takes the place of the storm's stream and queries
  * @param nearMisses how many more queries stand, which match nothing
+ * @param onMeasuredTime whether the storm's standing queries have their windows on the records' stamps
  */
 public record Settings(
         Scenario scenario,
@@ -34,8 +36,12 @@ public record Settings(
         @Nullable FaultPlan faults,
         @Nullable Path plot,
         @Nullable String mix,
-        int nearMisses) {
+        int nearMisses,
+        boolean onMeasuredTime) {
     public Settings {
+        if (onMeasuredTime && mix != null) {
+            throw new MillraceException(ErrorCode.BAD_REQUEST, "a mix chooses its own clocks, so it takes no --time");
+        }
         if (queries < 1 || subscribers < 1 || churnPerSecond < 0 || churnPerSecond > 1000) {
             throw new MillraceException(
                     ErrorCode.BAD_REQUEST, "a run needs a query, a subscriber, and a churn of 0 to 1,000 a second");
@@ -67,7 +73,8 @@ public record Settings(
                 null,
                 null,
                 mix,
-                0);
+                0,
+                onMeasuredTime);
     }
 
     /** Whether nothing is done to the nodes, and they are not meant to be offered more than they can take. */
@@ -82,8 +89,10 @@ public record Settings(
     }
 
     Subject subject(Workload workload) {
-        return mix == null
-                ? new StormSubject(workload)
-                : new MixSubject(Mixes.named(mix, seed), workload.generator(), seed, nearMisses);
+        if (mix != null) {
+            return new MixSubject(Mixes.named(mix, seed), workload.generator(), seed, nearMisses);
+        }
+        StormSubject storm = new StormSubject(workload);
+        return onMeasuredTime ? new MeasuredStorm(storm) : storm;
     }
 }

@@ -60,6 +60,8 @@ public record Verdict(Settings settings, Workload workload, Ledger ledger, Drive
         failures.addAll(findings.shortfalls());
         if (settings.isHealthy()) {
             failures.addAll(ledger.marks().shortfalls());
+        } else if (settings.onMeasuredTime() && settings.faults() != null) {
+            failures.addAll(ledger.marks().shortfallsOnMeasuredTime());
         }
         FaultPlan faults = settings.faults();
         List<Recovery> recoveries = Recovery.of(drive.disruptions(), delays);

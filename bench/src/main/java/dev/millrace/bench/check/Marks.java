@@ -15,6 +15,8 @@ public final class Marks {
     public record Summary(
             Map<String, Long> byKind, @Nullable String first) {}
 
+    private static final String MEASURED = "measured_";
+
     private final Map<String, Long> byKind = new TreeMap<>();
     private @Nullable String first;
 
@@ -23,6 +25,19 @@ public final class Marks {
         if (first == null) {
             first = "%s on %s, from %d to %d".formatted(kind, query, from, to);
         }
+    }
+
+    /** For one that is also counted by its kind alone. */
+    public synchronized void addOnMeasuredTime(String kind) {
+        byKind.merge(MEASURED + kind, 1L, Long::sum);
+    }
+
+    /** Why a run on measured time fails even with a fault, if it does. */
+    public synchronized List<String> shortfallsOnMeasuredTime() {
+        return byKind.entrySet().stream()
+                .filter(each -> each.getKey().startsWith(MEASURED))
+                .map(each -> "a fault may leave no mark on measured time, and this run had " + each)
+                .toList();
     }
 
     /** Adds another driver's. */

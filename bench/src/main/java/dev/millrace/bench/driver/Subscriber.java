@@ -4,6 +4,7 @@ import dev.millrace.bench.Observer;
 import dev.millrace.bench.check.Ledger;
 import dev.millrace.bench.check.SubscriptionCheck;
 import dev.millrace.bench.reference.WindowDigest;
+import dev.millrace.bench.workload.MeasuredQuery;
 import dev.millrace.bench.workload.Query;
 import dev.millrace.client.Cursor;
 import dev.millrace.client.MillraceClient;
@@ -76,6 +77,7 @@ final class Subscriber implements SubscriptionListener {
         session.ledger.addWindow(query, window.end(), digest.hash(), window.rowCount(), window.gap(), decodedAt);
         if (window.gap()) {
             session.ledger.marks().add("gap", session.nameOf(query), window.start(), window.end());
+            noteIfMeasured("gap", query);
         }
         observer.onWindow(query, window);
     }
@@ -83,6 +85,13 @@ final class Subscriber implements SubscriptionListener {
     @Override
     public void onLoss(String query, long from, long to) {
         session.ledger.marks().add("lost", query, from, to);
+        positionsOf(query).forEach(position -> noteIfMeasured("lost", position.query()));
+    }
+
+    private void noteIfMeasured(String kind, Query query) {
+        if (query instanceof MeasuredQuery) {
+            session.ledger.marks().addOnMeasuredTime(kind);
+        }
     }
 
     @Override

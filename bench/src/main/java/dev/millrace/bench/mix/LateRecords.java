@@ -6,6 +6,9 @@ import dev.millrace.bench.workload.Readings;
 
 /** Which records are below the watermark. One watermark judges all of a request. */
 public final class LateRecords {
+    /** The watermark's. */
+    public static final int DELAY_MS = Layout.WATERMARK_DELAY_MS;
+
     /** A record that is sent on time is at least this much younger than the watermark's delay. docs/time.md asks for it. */
     private static final int SLACK_MS = 1000;
 

@@ -40,6 +40,10 @@ public record StormQuery(int id, QueryKind kind, int target, Measure measure, do
 
     @Override
     public String definition(String stream) {
+        return definition(stream, "accepted_at");
+    }
+
+    String definition(String stream, String clock) {
         String template = switch (kind) {
             case FEEDER_AVERAGE ->
                 "SELECT AVG($measure) AS mean FROM $windows WHERE feeder_id = $target" + " GROUP BY window_end";
@@ -69,7 +73,7 @@ public record StormQuery(int id, QueryKind kind, int target, Measure measure, do
                         + (kind == QueryKind.METER_LEADER ? " ORDER BY total DESC LIMIT 1" : "");
         };
         return "AS "
-                + template.replace("$windows", Query.windows(stream, "accepted_at", slideMs, sizeMs))
+                + template.replace("$windows", Query.windows(stream, clock, slideMs, sizeMs))
                         .replace("$stream", stream)
                         .replace("$measure", measure.column())
                         .replace("$target", Integer.toString(target))

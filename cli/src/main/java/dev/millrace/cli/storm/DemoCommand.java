@@ -52,7 +52,8 @@ public final class DemoCommand implements Callable<Integer> {
                 null,
                 null,
                 null,
-                0);
+                0,
+                false);
         System.out.printf(
                 "A power grid's meters send readings for %d calm seconds. Then a storm multiplies the load by %d for %d"
                         + " seconds,%nall of the extra from one region, and moves on to another.%n%n",

@@ -108,6 +108,17 @@ final class StormCommand implements Callable<Integer> {
             description = "More queries of the mix's shapes, which match nothing (0).")
     private int nearMisses;
 
+    private enum Time {
+        ARRIVAL,
+        MEASURED
+    }
+
+    @Option(
+            names = "--time",
+            paramLabel = "CLOCK",
+            description = "What the standing queries' windows go by: arrival or measured (arrival).")
+    private Time time = Time.ARRIVAL;
+
     @Option(names = "--router", paramLabel = "NAME", description = "The nodes' routing policy.")
     private @Nullable String router;
 
@@ -273,7 +284,8 @@ final class StormCommand implements Callable<Integer> {
                 fault == null ? null : new FaultPlan(fault, faultRole, 1000L * faultEvery, 1000L * faultFor),
                 plot,
                 mix,
-                nearMisses);
+                nearMisses,
+                time == Time.MEASURED);
     }
 
     private static Observer progressOnStandardError() {

@@ -48,7 +48,7 @@ class TestbedTest {
         // it.
         Load load = new Load(50_000, 1000, 8000, 40, 200, 200);
         Settings settings =
-                new Settings(new DemoStorm(), 3, load, 4000, 5, 4, RecordFormat.BINARY, null, null, null, 0);
+                new Settings(new DemoStorm(), 3, load, 4000, 5, 4, RecordFormat.BINARY, null, null, null, 0, false);
         Report report;
         List<LateAnswer> lateAnswers;
 
