@@ -39,12 +39,13 @@ At fc9bb36c, 149 of the 150 seeds from 1700000 on pass, and none fails `Stacked`
 
 At c709f5b6, seed 1523 without the allowance `NO_KEPT_VALUES` failed `Accounted`: a node had 78,680 bytes for ingest, whose share is 22,764. It took another course a few commits later, and was traced at c709f5b6.
 One text request of 36 kB was let in, as one that is larger than the share may be. `Intake.parse` then set as much aside again for its parsed rows. The check allows one piece of 34 kB past the share, and this is
-one request that counts twice. Nothing leaks, and the excess is bounded by twice the largest request, so it is the check's mistake. The check was left as it is.
+one request that counts twice. Nothing leaks, and the excess is bounded by twice the largest request, so it is the check's mistake. The check now allows twice the run's largest request, and that course then goes on to the stop of K29.
 
 At 6b10d3db, 59 of 60 new seeds pass. Seed 7000024 fails `Prompt` there, with a window that is 400 ms late. The first guess was a wait for room, on a lone node with 1.3 MB, but the shard closed that window
 on time. Its name had been dropped and created again. The subscriber was still owed the old query's windows, whose forks were replaying after a power cut, and a name's lives come in order. The check excuses a fork that is
-catching up, but looks only at the window's own query. So the product is right and the check too strict. It was left as it is.
+catching up, but looks only at the window's own query. So the product is right and the check too strict. It now times a name's next query from when a fork ended the last, and that course passes.
 
 Seeds 1000935 and 1000249 pass at 362e340d, which is 0.5.0. They failed on an earlier build that was not recorded, so they stay untraced.
 
-At d99250be, seed 6700007 fails `Stacked`: a reader stopped, since its subquery had a window of 80 KiB against a limit of 63. The stop says why, and the check allows none of that kind. It was not traced further. The run of 6700001 to 6700016 was ended before it had finished.
+At d99250be, seed 6700007 fails `Stacked`: a reader stopped, since its subquery had a window of 80 KiB against a limit of 63. The stop says why, and the check allows none of that kind. It was a `SESSION` over a union of two slides, whose keys never paused for its gap until the producers stopped. A session keeps its rows and gives them all as it ends, and 28 s of them passed the limit on a window that is read, a fortieth of a 2.5 MB heap.
+That limit is documented, but the manual did not say that sessions count against it. It does now, and the allowance `LONG_SESSIONS` lets that stop pass on a small heap, as that course then does. To keep a session's aggregates in place of its rows would end the limit, and was not tried. The run of 6700001 to 6700016 was ended before it had finished.

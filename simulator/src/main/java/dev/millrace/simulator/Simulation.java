@@ -74,6 +74,7 @@ public final class Simulation {
         Shape sized = healthy ? drawn.withHeap(HEALTHY_HEAP_BYTES) : drawn;
         Shape shape = seed >= FIRST_REDUCED_SEED ? sized.withReducers() : sized;
         fleet = new Fleet(world, shape, trace);
+        history.hasSmallHeap = shape.hasSmallHeap();
         long packetMicros = fleet.dice().chance(0.5) ? fleet.dice().anyScale(1, DEAREST_PACKET_MICROS) : 0;
         world.network().setPacketMicros(packetMicros);
         fleet.note(shape + ", and a frame costs " + packetMicros + " microseconds");
@@ -84,7 +85,7 @@ public final class Simulation {
         }
         workload = new Workload(fleet, history);
         nemesis = healthy ? null : new Nemesis(fleet, operator, history);
-        accounts = new Accounted(fleet, history.allowances);
+        accounts = new Accounted(fleet, history.allowances, () -> history.largestRequestBytes);
         Repeatable.watch(fleet);
     }
 

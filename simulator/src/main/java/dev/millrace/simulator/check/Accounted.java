@@ -7,6 +7,7 @@ import dev.millrace.simulator.fleet.Host;
 import dev.millrace.simulator.history.Allowance;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongSupplier;
 
 /** No node spends more than its memory account allows, and an idle one has given its inboxes back. */
 public final class Accounted {
@@ -22,7 +23,14 @@ public final class Accounted {
 
     private final boolean allowsSteps;
 
+    private final LongSupplier largestRequestBytes;
+
     public Accounted(Fleet fleet, Set<Allowance> allowances) {
+        this(fleet, allowances, () -> 0);
+    }
+
+    public Accounted(Fleet fleet, Set<Allowance> allowances, LongSupplier largestRequestBytes) {
+        this.largestRequestBytes = largestRequestBytes;
         allowsSteps = allowances.contains(Allowance.UNCOUNTED_STEPS);
         this.fleet = fleet;
         fleet.world().every(LOOK_GAP_MS, () -> fleet.hosts().forEach(this::check));
@@ -57,6 +65,8 @@ public final class Accounted {
             case INBOXES, RESULTS, SUBSCRIBERS -> PIECES_AT_WORK * pieceBytes;
             // Each read sets aside room for the largest page, which is more than a small heap.
             case LOG_READS -> Long.MAX_VALUE;
+            // A request counts twice while it is parsed.
+            case INGEST -> Math.max(pieceBytes, 2 * largestRequestBytes.getAsLong());
             // An empty share takes one piece of any size.
             default -> pieceBytes;
         };

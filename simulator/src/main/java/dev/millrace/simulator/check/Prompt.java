@@ -7,7 +7,9 @@ import dev.millrace.simulator.history.Request;
 import dev.millrace.simulator.history.Session;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Once every node is healthy again, results come within 300 ms and {@code accepted_at} is close to the true time. */
 final class Prompt implements Promise {
@@ -20,12 +22,17 @@ final class Prompt implements Promise {
     public void check(History history, Reference reference) {
         List<Delay> delays = new ArrayList<>();
         for (Session session : history.sessions) {
+            // A name's lives come in order, so a new one cannot be heard before a fork has given the last of the old one.
+            Map<String, Long> forkEndedAt = new HashMap<>();
             for (Session.Heard heard : session.lines) {
-                if (heard.line() instanceof ResultLine.Window window
+                if (heard.line() instanceof ResultLine.Ended ended && wasSplitOff(ended, history)) {
+                    forkEndedAt.put(ended.query().name().key(), heard.at());
+                } else if (heard.line() instanceof ResultLine.Window window
                         && window.end() > Math.max(owedFrom(session, heard.at(), window, history), session.askedAt)
                         && !history.excusesDelay(window, heard.at())) {
+                    long dueAt = forkEndedAt.getOrDefault(window.query().name().key(), 0L);
                     delays.add(new Delay(
-                            heard.at() - window.end(),
+                            heard.at() - Math.max(window.end(), dueAt),
                             window.query().id(),
                             window.query().shard(),
                             window.end(),
@@ -46,6 +53,10 @@ final class Prompt implements Promise {
                         () -> request + " was sent at " + request.firstSentAt + " and got " + request.reply());
             }
         }
+    }
+
+    private static boolean wasSplitOff(ResultLine.Ended ended, History history) {
+        return history.forks.stream().anyMatch(fork -> fork.has(ended.query().id()));
     }
 
     /** Only a slow reader, or a query that has been split off, is given time to catch up after the cluster says that it is ready. */

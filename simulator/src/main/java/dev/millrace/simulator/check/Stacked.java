@@ -3,6 +3,7 @@ package dev.millrace.simulator.check;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.view.Arrears;
 import dev.millrace.records.Notice;
+import dev.millrace.simulator.history.Allowance;
 import dev.millrace.simulator.history.History;
 import dev.millrace.simulator.history.Layer;
 import dev.millrace.simulator.history.Session;
@@ -181,6 +182,11 @@ final class Stacked implements Promise {
                     && history.stops.stream()
                             .anyMatch(stop -> stop.queryId() == stopped.query().id()
                                     && Final.hadItsGrace(stopped.query().endsAt(), stop, history));
+        }
+        if (why.startsWith("its subquery has a window of")) {
+            return layer.kind() == Layer.Kind.SESSION
+                    && history.hasSmallHeap
+                    && history.allowances.contains(Allowance.LONG_SESSIONS);
         }
         return (!history.stoppedOnFullDisks.isEmpty() && why.contains("filling the disks"))
                 || history.blamesAPurge(why);

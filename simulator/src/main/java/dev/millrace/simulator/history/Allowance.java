@@ -6,5 +6,8 @@ public enum Allowance {
     UNCOUNTED_STEPS,
 
     /** On a heap under 2 MB no query keeps its values, since one step of it may pass the limit that stops a query. */
-    NO_KEPT_VALUES
+    NO_KEPT_VALUES,
+
+    /** On a small heap a SESSION may stop, since its rows are read as one window when it ends, and may pass the limit on those. */
+    LONG_SESSIONS
 }

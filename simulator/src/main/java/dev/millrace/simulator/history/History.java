@@ -110,6 +110,11 @@ public final class History {
     /** As the ticks tell them, as are the stops. */
     public final List<Fork> forks = new ArrayList<>();
 
+    public boolean hasSmallHeap;
+
+    /** The body of the largest request of records so far. */
+    public long largestRequestBytes;
+
     public final List<Change.QueryStopped> stops = new ArrayList<>();
     public final ShardEvents shardEvents = new ShardEvents();
     /** The spells in which, by the ticks, a stream's rows were held up. */

@@ -5,6 +5,7 @@ import dev.millrace.records.Limits;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.text.RecordFormat;
+import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.fleet.Dice;
 import dev.millrace.simulator.fleet.Fleet;
 import dev.millrace.simulator.fleet.Host;
@@ -102,6 +103,12 @@ final class Producer {
         }
     }
 
+    private Bytes bodyOf(Request request, RecordFormat format) {
+        Bytes body = codec.encode(request.rows, format);
+        history.largestRequestBytes = Math.max(history.largestRequestBytes, body.length());
+        return body;
+    }
+
     private void attempt(int sequence, Host host, Runnable retry) {
         Request request = sent.get(sequence);
         // A repeat must be the same body, so the format goes with the request.
@@ -112,7 +119,7 @@ final class Producer {
         fleet.call(
                 "ingest",
                 host,
-                node -> node.ingest(stream.name(), format, codec.encode(request.rows, format), request.number),
+                node -> node.ingest(stream.name(), format, bodyOf(request, format), request.number),
                 ack -> {
                     request.replies.add(new Request.Reply(
                             host.address(), ack, sentAt, fleet.world().wallMs()));
