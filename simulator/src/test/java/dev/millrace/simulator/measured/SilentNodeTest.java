@@ -11,7 +11,6 @@ import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.fleet.Host;
 import dev.millrace.simulator.fleet.Shape;
-import dev.millrace.testkit.KnownBug;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -166,7 +165,6 @@ final class SilentNodeTest {
     }
 
     @Test
-    @KnownBug(value = "W99", shows = "the windows after it woke")
     void aNodeThatWakesMarksNothingForAProducerThatHasLeftIt() {
         begin(3, false);
         send(silent, "p", sequence++);

@@ -71,6 +71,9 @@ public final class HoldUps {
         /** It may have lain unread since then. */
         long sentAtMs;
 
+        /** Its wait is a sign only from then on. */
+        long countsFromMs;
+
         boolean isWaitNoted;
         boolean isOver;
 
@@ -78,6 +81,7 @@ public final class HoldUps {
             this.scope = scope;
             this.isDerived = isDerived;
             this.sinceMs = sinceMs;
+            countsFromMs = sinceMs;
             this.patienceMs = patienceMs;
             stallMs = Patience.STALL_MS + bodyBytes / BYTES_IN_A_MS;
         }
@@ -209,7 +213,15 @@ public final class HoldUps {
             noteWait(request);
             loop.execute(unmarked::tell);
         }
+        if (clock.steadyMs() - request.sinceMs > request.stallMs && request.isWaitNoted && mayBeStaleCopy(number)) {
+            // The voters get its number with the wait, and mark the windows unless it is in the log already.
+            request.countsFromMs = clock.steadyMs();
+        }
         follow(request, reply);
+    }
+
+    private boolean mayBeStaleCopy(@Nullable ProducerNumber number) {
+        return number != null && number.goesByNumber() && ticks.view().waitsOnlyForServingNodes();
     }
 
     private void noteWait(Unanswered request) {
@@ -328,9 +340,9 @@ public final class HoldUps {
         checkedAtMs = nowMs;
         unanswered.removeIf(request -> request.isOver);
         overdueAt(nowMs)
-                .filter(request -> nowMs - request.sinceMs > Math.min(request.patienceMs, request.stallMs))
+                .filter(request -> nowMs - request.countsFromMs > Math.min(request.patienceMs, request.stallMs))
                 .toList()
-                .forEach(request -> tell(new Topic(request.scope, nowMs - request.sinceMs > request.stallMs), 0));
+                .forEach(request -> tell(new Topic(request.scope, nowMs - request.countsFromMs > request.stallMs), 0));
         overdueAt(nowMs)
                 .filter(request -> nowMs - request.sinceMs > request.stallMs)
                 .forEach(this::noteWait);
