@@ -1,6 +1,6 @@
 # H94: rows that land at once can stop a query that cannot be split
 
-**Fixed for a query that is large already, and open for one that is not.** A model found it by testing [H41's fix](h41-waits-that-are-not-cut.md) on other kinds of query.
+A model found it by testing [H41's fix](h41-waits-that-are-not-cut.md) on other kinds of query.
 
 **How it shows.** A node of 256 MiB ran an `INCREASE` for 50,000 meters, on a watermark that follows the data. `ingest` then sent a minute of their readings, 3 million rows, and the query stopped with "one step of it takes 27549308 bytes or more".
 Release 0.5.0 gave the same figure. In the simulator the backlog of a 25 s stall does it too, and a burst also stops a grouped query with `ORDER BY`. The same stall on a watermark that follows arrival stopped neither, and a plain grouped query outlived all of these.
@@ -17,8 +17,13 @@ The bound is never under twice the stream's usual second, so a steady stream is 
 | Pace only once the watermark races | A stall's whole backlog can land in the first tick |
 | Pace by the plan, before any report | A filter may make nearly all rows free. At 256 bytes each, a heap of 1 GiB would cap every such stream at some 300,000 rows a second |
 
-**What is left.** A query with little state has no bound, so a file that is its first input still stops it. A step that is too large could instead be worked in parts, a few batches at a time, with windows closed between them.
+**A query that is not yet large** had no bound, so a file that was its first input still stopped it. So did a file of a few meters, whose state is small again at each report. `SlowStart` now bounds those streams.
+It answers the objection to pacing by the plan with evidence that the leader has anyway: a founding shard sheds a query long before its step could stop it, so a second that passed there allows eight times as many rows.
+A stream may also always send twice its data's own pace. The first design asked whether the watermark kept to the clock instead. A refusal holds the watermark, so a steady stream could then have been refused for good.
+
+To work a step in parts would need no refusals, and was the first plan. But an epoch's partials are combined across batches and say nothing of their order, so a fork would have to fold the log again for each span of stamps, or keep waiting panes on disk.
+Neither was built. So one request that is too large by itself still stops such a query, and so can a file in a new leader's first 3 s.
 
 **Cost.** Such a stream's replays are slower, and each of its ticks has one more decision. The fix was shown only in the simulator.
 
-**Tests.** `HeldStateTest.norDoesOneStopAnIncrease`. The one after it is marked.
+**Tests.** `HeldStateTest.norDoesOneStopAnIncrease`. The one after it, and `SlowStartTest`.

@@ -7,5 +7,6 @@ That second's step took them before it closed the freed windows. The alarm held 
 
 **Fix.** From 2fca98230 the refusals last through the next second.
 
-**Still open.** The same trace had no bound on rows at all for 400 ms of the hold. The cut had closed windows, so the fold was back at exactly its first size, 21,000 rows later, and `BacklogPace.bytesPerRow` measured 0.
-Only 14,000 rows were waiting, and they fitted. A larger backlog might not, which was not tried. The measurement should begin again whenever a fold shrinks, and not only when it falls below its first size.
+**A pace of 0.** The same trace had no bound on rows at all for 400 ms of the hold. The cut had closed windows, so the fold was back at exactly its first size, 21,000 rows later, and `BacklogPace.bytesPerRow` measured 0.
+For the rest of that hold it measured 15 to 31 bytes a row, where the truth was 46. Only 14,000 rows were waiting, and they fitted. With 56,000 more the alarm was stopped, as `norABacklogThatLandsOnceTheCutHasBroughtItBackToItsFirstSize` shows.
+The measurement now begins again whenever the query's windows have closed. To begin again when the fold is seen to shrink would miss one that grew back between two reports.

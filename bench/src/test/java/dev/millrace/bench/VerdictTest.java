@@ -82,7 +82,8 @@ class VerdictTest {
 
     private static Settings settings(String scenario, @Nullable FaultPlan faults) {
         Load load = new Load(1000, 1000, 3000, 40, 100, 100);
-        return new Settings(Scenario.named(scenario), 1, load, 10, 0, 1, RecordFormat.BINARY, faults, null, null, 0, false);
+        return new Settings(
+                Scenario.named(scenario), 1, load, 10, 0, 1, RecordFormat.BINARY, faults, null, null, 0, false);
     }
 
     private Ledger ledgerWithTwoGaps(Settings settings) {

@@ -28,14 +28,17 @@ class MeasuredReferenceTest {
     void delaysWithinTheWatermarksChangeNoWindow() {
         List<ExpectedWindow> delayed = windowsOf(measured, requests, request -> request.number() * 700 % 1400);
 
-        assertThat(digestsOf(delayed)).hasSizeGreaterThan(100).isEqualTo(digestsOf(windowsOf(storm, requests, any -> 0)));
+        assertThat(digestsOf(delayed))
+                .hasSizeGreaterThan(100)
+                .isEqualTo(digestsOf(windowsOf(storm, requests, any -> 0)));
         assertThat(delayed).noneMatch(ExpectedWindow::needsMark);
     }
 
     @Test
     void aRequestThatComesAfterItsWindowIsLeftOutAndOwesAMark() {
         Request late = requests.get(12);
-        List<Request> others = requests.stream().filter(each -> !each.equals(late)).toList();
+        List<Request> others =
+                requests.stream().filter(each -> !each.equals(late)).toList();
 
         List<ExpectedWindow> windows = windowsOf(measured, requests, request -> request.equals(late) ? 6000 : 0);
 
@@ -43,7 +46,8 @@ class MeasuredReferenceTest {
         assertThat(windows).anyMatch(ExpectedWindow::needsMark);
     }
 
-    private static List<ExpectedWindow> windowsOf(Subject subject, List<Request> sent, ToLongFunction<Request> delayMs) {
+    private static List<ExpectedWindow> windowsOf(
+            Subject subject, List<Request> sent, ToLongFunction<Request> delayMs) {
         List<LiveQuery> queries = subject.standing(4000).stream()
                 .filter(query -> query.region() == 0 && query.slideMs() > 1)
                 .map(query -> new LiveQuery(query, STARTED_AT - 500, LiveQuery.NOT_DROPPED))

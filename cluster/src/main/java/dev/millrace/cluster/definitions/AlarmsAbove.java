@@ -203,7 +203,8 @@ final class AlarmsAbove {
             if (obstacle != null && (isDropped(alarm) || obstacleTo(layerBefore(alarm), before) == null)) {
                 return Optional.of(new MillraceException(
                         ErrorCode.BAD_SQL,
-                        "line " + blame.line + ": a replacement would break alarm " + alarm.written() + ": " + obstacle));
+                        "line " + blame.line + ": a replacement would break alarm " + alarm.written() + ": "
+                                + obstacle));
             }
         }
         return Optional.empty();

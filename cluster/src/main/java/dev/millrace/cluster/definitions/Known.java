@@ -89,7 +89,8 @@ final class Known implements Cohorts {
         QueryInfo newest = newestOf(name);
         return newest == null || (newest.isDropped() && newest.ending() == QueryInfo.Ending.DROPPED)
                 ? null
-                : ResultSchema.of(planOf(newest), newest.columnNames()).with(ownTimeOf(newest), layers.traitsOf(layerOf(newest)));
+                : ResultSchema.of(planOf(newest), newest.columnNames())
+                        .with(ownTimeOf(newest), layers.traitsOf(layerOf(newest)));
     }
 
     /** A reader has stored which of its inputs' columns may have absences. A replacement under it may have brought more. */

@@ -22,7 +22,8 @@ final class Prompt implements Promise {
     public void check(History history, Reference reference) {
         List<Delay> delays = new ArrayList<>();
         for (Session session : history.sessions) {
-            // A name's lives come in order, so a new one cannot be heard before a fork has given the last of the old one.
+            // A name's lives come in order, so a new one cannot be heard before a fork has given the last of the old
+            // one.
             Map<String, Long> forkEndedAt = new HashMap<>();
             for (Session.Heard heard : session.lines) {
                 if (heard.line() instanceof ResultLine.Ended ended && wasSplitOff(ended, history)) {

@@ -74,7 +74,18 @@ final class SimulatedStorm {
             FaultPlan faults =
                     strikes.isEmpty() ? null : new FaultPlan(FaultPlan.Kind.KILL, Role.ANY, FaultPlan.ONCE, 1);
             return new Settings(
-                    new PlainStorm(), seed, load, queries, 0, subscribers, RecordFormat.BINARY, faults, null, null, 0, false);
+                    new PlainStorm(),
+                    seed,
+                    load,
+                    queries,
+                    0,
+                    subscribers,
+                    RecordFormat.BINARY,
+                    faults,
+                    null,
+                    null,
+                    0,
+                    false);
         }
     }
 

@@ -10,7 +10,6 @@ import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.fleet.Shape;
 import dev.millrace.simulator.world.Machine;
-import dev.millrace.testkit.KnownBug;
 import java.nio.charset.StandardCharsets;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
@@ -74,6 +73,21 @@ final class HeldStateTest {
     }
 
     @Test
+    void norABacklogThatLandsOnceTheCutHasBroughtItBackToItsFirstSize() {
+        Desk desk = underLoad("ts", 7_000, ALARM, HeldStateTest::sendUntilTaken);
+        desk.send(new ProducerNumber("gateway", 0, new Condition.Stated(SentThrough.of(desk.now()), null, true)), "");
+        desk.world.runFor(4_000);
+        for (int other = 1; other <= 8; other++) {
+            sendUntilTaken(desk, readingsOf(7_000 * other, 7_000, desk.now()), new ProducerNumber("p" + other, 0));
+        }
+        desk.world.runFor(1_000);
+
+        // Those rows can never all fit, so this ends before the hold does.
+        assertThat(desk.status().stoppedQueries()).isEmpty();
+        assertThat(desk.view(0).spells(0).holds().isHeldAt(desk.view(0).time())).isTrue();
+    }
+
+    @Test
     void oneThatThereIsRoomToWaitForIsNotGivenUp() {
         Desk desk = underLoad("ts", 200, ALARM);
         long stated = desk.now();
@@ -119,7 +133,6 @@ final class HeldStateTest {
     }
 
     @Test
-    @KnownBug(value = "H94", shows = "stopped by its first rows")
     void norOneThatHasHadNoRowsBefore() {
         Desk desk = new Desk(
                 Shape.ofNodes(3).withHeap(12 << 20),
@@ -137,7 +150,11 @@ final class HeldStateTest {
     }
 
     private static Bytes readingsOf(int meters, long stamp) {
-        String csv = IntStream.range(0, meters)
+        return readingsOf(0, meters, stamp);
+    }
+
+    private static Bytes readingsOf(int first, int meters, long stamp) {
+        String csv = IntStream.range(first, first + meters)
                 .mapToObj(meter -> stamp + "," + meter + ",230.5\n")
                 .collect(Collectors.joining("", "ts,meter,volts\n", ""));
         return Bytes.of(csv.getBytes(StandardCharsets.UTF_8));

@@ -46,7 +46,7 @@ final class BacklogPace {
     private static final double USABLE = 0.8;
 
     /** A stream may always grow by so much over its usual second. Its queries then outgrow their room as for any growth. */
-    private static final int USUAL_SECONDS_IN_BURST = 2;
+    static final int USUAL_SECONDS_IN_BURST = 2;
 
     private static final long LEAST_BURST_ROWS = 1000;
 
@@ -58,8 +58,8 @@ final class BacklogPace {
 
     private record Subject(ShardId shard, long queryId) {}
 
-    /** A fold's size when its stream had so many rows. */
-    private record Size(long bytes, long offset) {}
+    /** A fold's size when its stream had so many rows, and its windows had closed through this end. */
+    private record Size(long bytes, long offset, long closedThrough) {}
 
     /** @param size as of the reports, which lack the rows from its offset on */
     private record Pile(QueryInfo query, ShardId shard, Size size, double bytesPerRow) {}
@@ -120,6 +120,16 @@ final class BacklogPace {
 
     void forget() {
         streams.clear();
+    }
+
+    static long rowsAssumedToFit(long bytes) {
+        return Math.max(LEAST_BURST_ROWS, (long) (USABLE * bytes / MOST_ASSUMED_BYTES));
+    }
+
+    /** Until it does, {@link SlowStart} bounds the stream. */
+    boolean boundsBursts(int streamId) {
+        Paced stream = streams.get(streamId);
+        return stream != null && stream.burstRows != Long.MAX_VALUE;
     }
 
     /** For each tick. */
@@ -221,13 +231,17 @@ final class BacklogPace {
 
     private void add(QueryInfo query, ShardId shard, long bytes, long through) {
         Paced stream = streams.computeIfAbsent(query.registration().streamId(), this::newPaced);
-        Size size =
-                new Size(bytes, Math.max(stream.offsetAt(stream.movedAt), stream.offsetAt(through - through % SECOND)));
-        // Windows that were due before the watermark stopped may still close, so growth counts from the least size.
+        Size size = new Size(
+                bytes,
+                Math.max(stream.offsetAt(stream.movedAt), stream.offsetAt(through - through % SECOND)),
+                through == 0 ? 0 : query.clock().endAt(through, view));
+        // Windows close after a cut, and a size shows that a little later. So growth counts from the least size since.
         Size start = through == 0
                 ? size
                 : stream.starts.merge(
-                        new Subject(shard, query.id()), size, (old, now) -> now.bytes < old.bytes ? now : old);
+                        new Subject(shard, query.id()),
+                        size,
+                        (old, now) -> now.bytes < old.bytes || now.closedThrough > old.closedThrough ? now : old);
         stream.piles.add(new Pile(query, shard, size, bytesPerRow(query, stream, start, size)));
     }
 

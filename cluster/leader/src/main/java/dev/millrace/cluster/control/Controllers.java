@@ -23,6 +23,7 @@ import dev.millrace.cluster.view.Submission;
 import dev.millrace.cluster.view.Topology;
 import dev.millrace.engine.Lane;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -42,6 +43,7 @@ public final class Controllers implements Control {
     private final Reports reports;
     private final Progress progress;
     private final HoldMemory holdMemory;
+    private final SlowStart slowStart;
     private final Housekeeping housekeeping;
     private final TickPace pace;
     private final NodeHealth health;
@@ -65,6 +67,7 @@ public final class Controllers implements Control {
         reports = new Reports(clock, view);
         progress = new Progress(clock, messenger, view, state.producerProgress());
         holdMemory = new HoldMemory(view, reports, state::sourceWaitOf);
+        slowStart = new SlowStart(view, reports, state::reachOfData, holdMemory::boundsBursts);
         backups = new Backups(clock);
         housekeeping = new Housekeeping(view, reports, new CutHolds(clock, messenger, backups));
         pace = new TickPace(view, reports);
@@ -125,6 +128,7 @@ public final class Controllers implements Control {
         robbed.onLeaderChanged();
         lead.onLeaderChanged();
         holdMemory.onLeaderChanged();
+        slowStart.forget();
         reducers.onLeaderChanged();
     }
 
@@ -143,6 +147,11 @@ public final class Controllers implements Control {
     }
 
     @Override
+    public void pace(Collection<Envelope> due, long time, List<Decision> decisions) {
+        slowStart.pace(due, time, decisions::add);
+    }
+
+    @Override
     public void decide(Consensus raft, long previousTime, long time, List<Decision> decisions) {
         progress.review(previousTime, time, decisions::add);
         holdMemory.pace(decisions::add);
@@ -156,6 +165,7 @@ public final class Controllers implements Control {
         housekeeping.review(raft.voters(), decisions::add);
         reviewJumps(decisions);
         holdMemory.review(decisions::add);
+        slowStart.review();
         pace.review(make);
 
         health.review(messenger.address(), make);

@@ -85,6 +85,10 @@ final class HoldMemory {
         pace.forget();
     }
 
+    boolean boundsBursts(int streamId) {
+        return pace.boundsBursts(streamId);
+    }
+
     /** For each tick. */
     void pace(Consumer<Decision> decide) {
         pace.pace(decide);

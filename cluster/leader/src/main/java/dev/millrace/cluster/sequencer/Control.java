@@ -7,6 +7,7 @@ import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.ticks.Vouch;
 import dev.millrace.cluster.ticks.WindowsClaim;
 import dev.millrace.cluster.view.Submission;
+import java.util.Collection;
 import java.util.List;
 
 /** What decides for the leader. The sequencer only puts those decisions in order. */
@@ -22,6 +23,9 @@ public interface Control {
      * @param previousTime of the last tick that was proposed, or 0
      */
     void decide(Consensus raft, long previousTime, long time, List<Decision> decisions);
+
+    /** Adds to the same proposal, once its submissions are known. */
+    void pace(Collection<Envelope> due, long time, List<Decision> decisions);
 
     /** Gives what to propose for the request: itself, or its refusal. */
     Submission.Definitions admit(Submission.Definitions request);

@@ -345,6 +345,7 @@ public final class Sequencer implements Root {
                 waiting.take(envelope -> !state.holdsUp(envelope.submission())),
                 environment.clock().steadyMs(),
                 waiting::add);
+        control.pace(due.values(), time, decisions);
         stepWitness.review(due.values(), time, shownMs, decisions::add);
         MemoryAccount.Share catalog = environment.memory().share(MemoryUse.CATALOG);
         due.replaceAll((name, envelope) -> tableLoads.judge(envelope, time));

@@ -143,6 +143,11 @@ public final class SequencerState {
         return registry.textBytes() + producers.longReplies().bytes();
     }
 
+    /** See {@link dev.millrace.cluster.sequencer.watermarks.Watermarks#reachOfData}. */
+    public long reachOfData(int streamId) {
+        return registry.watermarks().reachOfData(streamId);
+    }
+
     public @Nullable SourceWait sourceWaitOf(int streamId) {
         return registry.watermarks().sourceWaitOf(streamId);
     }

@@ -72,6 +72,12 @@ public final class Watermarks {
         return sources;
     }
 
+    /** Where a watermark that follows the data would be if it waited for nothing. */
+    public long reachOfData(int streamId) {
+        DataClock clock = clocks.get(streamId);
+        return clock == null ? 0 : Math.max(0, clock.unheldAt(view.time()));
+    }
+
     public @Nullable SourceWait sourceWaitOf(int streamId) {
         DataClock clock = clocks.get(streamId);
         return clock == null
