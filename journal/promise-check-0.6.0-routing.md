@@ -39,7 +39,7 @@ The same seed was then run on ordinary builds, with no other cluster of the chec
 | 38f75442, before the new routing | `only_gaps_mark_windows` and `losses_have_a_cause` |
 
 `promises/checks/timing.py` has not changed since 0.5.0. It wants a mark for a slow request at any node, where 0.6.0 owes one only at a node that serves the stream. That may explain the missing marks, and 0.6.0's marks for
-backlogs may explain the needless ones. Neither was traced, and the missing marks showed only on the new routing. No run had a lost record or a wrong value.
+backlogs may explain the needless ones. Neither was traced, and the missing marks showed only on the new routing. No run had a lost record or a wrong value. [Both were traced later](bugs/marks-in-the-secure-promise-run.md), and the routing had no part in what was found.
 
 In run 670103, `INCREASE` gave a `lost` line for the second that ends just where a hold's watermark stood, and that hold ran to its bound. A step that ends at a window's end is that window's, so the line is right by the manual.
 The judge takes the window to exclude its end. It was left as it is.

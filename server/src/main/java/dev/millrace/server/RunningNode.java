@@ -127,7 +127,7 @@ public final class RunningNode implements AutoCloseable {
                     identity == null ? new OpenGate(made) : made.newTokenGate(identity.firstToken()), made.callers());
             Stream.of(httpLoops, producerLoop)
                     .distinct()
-                    .forEach(threads -> new UnreadRequests(threads, loop, made::watchStandIn).keepWatch());
+                    .forEach(threads -> new UnreadRequests(threads, tls != null, loop, made::watchStandIn).keepWatch());
             SpinWatch.start(loopThreads(), LONGEST_TASK, onFailure);
             node.complete(made);
         });

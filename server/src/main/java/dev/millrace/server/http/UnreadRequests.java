@@ -19,12 +19,17 @@ public final class UnreadRequests {
     /** A new client's request takes a turn of the thread each for its connection, its head and its body. */
     private static final int TURNS = 3;
 
+    /** And one for each of its two flights in the handshake. */
+    private static final int TURNS_WITH_TLS = TURNS + 2;
+
     private final EventLoopGroup threads;
+    private final int turns;
     private final Loop loop;
     private final Consumer<CompletableFuture<?>> watch;
 
-    public UnreadRequests(EventLoopGroup threads, Loop loop, Consumer<CompletableFuture<?>> watch) {
+    public UnreadRequests(EventLoopGroup threads, boolean hasTls, Loop loop, Consumer<CompletableFuture<?>> watch) {
         this.threads = threads;
+        turns = hasTls ? TURNS_WITH_TLS : TURNS;
         this.loop = loop;
         this.watch = watch;
     }
@@ -35,7 +40,7 @@ public final class UnreadRequests {
             return;
         }
         CompletableFuture<Void> all = CompletableFuture.allOf(StreamSupport.stream(threads.spliterator(), false)
-                .map(thread -> afterTurns(TURNS, thread))
+                .map(thread -> afterTurns(turns, thread))
                 .toArray(CompletableFuture<?>[]::new));
         watch.accept(all.thenRunAsync(() -> loop.schedule(GAP_MS, this::keepWatch), loop));
     }
