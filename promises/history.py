@@ -25,6 +25,7 @@
 | `log` | A stretch of a stream's log, as one node gave it |
 | `pulse` | Whether a node answered at all |
 | `clock` | The time of the newest tick, the Raft term and the problems, from a status call |
+| `own_pause` | A stretch in which the checker itself did not run |
 | `fault` | What the checker did to its own cluster |
 | `outage` | When that surely kept the nodes from agreeing on a tick |
 | `failure` | Something that never finished, or a node that exited by itself |

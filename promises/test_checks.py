@@ -202,6 +202,10 @@ _ON_BOTH_CLOCKS = _all(
     _adding("drop", name="both", ends_at=1700, sent=1690, got=1701),
     _life("both", "measured", 1800),
 )
+_BROKEN = _all(
+    lambda events: events["request"][1].rows[0].update(flag=False),
+    _adding("line", content={"query": "h", "lost": {"from": 1025, "to": 1026}}),
+)
 
 
 def _marked_before_a_hold(lead, *calls):
@@ -499,6 +503,33 @@ class ChecksTest(unittest.TestCase):
             events["line"][4].content["gap"] = True
             _all(_held(1400, 4500), _adding("pulse", node="n", sent=1200, got=1900 if waits else 1201, status=200))(events)
             self.assertEqual("only_gaps_mark_windows" not in violated(events), excused)
+
+    def test_a_timer_is_marked_after_a_hold_only_in_a_backlog_that_clients_met_and_were_told_of(self):
+        hiccups = [(sent, sent + 300) for sent in range(-6000, 6000, 2000)]
+        stall = [(-15_000, -7000)]
+        for what, waits, held, told_to, excused in (
+            ("in the backlog", stall, (-15_000, -4000), 2000, True),
+            ("hiccups go on beside it", stall + hiccups, (-15_000, -4000), 2000, True),
+            ("no notice covers it", stall, (-15_000, -4000), 1000, False),
+            ("no client waited", [], (-15_000, -4000), 2000, False),
+            ("no hold shows a stall", stall, (-19_000, -18_000), 2000, False),
+            ("the stall was too short", [(-15_000, -13_000)], (-15_000, -10_000), 2000, False),
+        ):
+            for check, forge in (("only_gaps_mark_windows", _set_line(4, gap=True)), ("losses_have_a_cause", _BROKEN)):
+                with self.subTest(what, check=check):
+                    events = sound_history()
+                    del events["attempt"][4], events["request"][2]
+                    pulses = (_adding("pulse", node="n", sent=sent, got=got, status=200) for sent, got in waits)
+                    notice = {"stream": "s", "short": {"cause": "delayed", "from": -15_000, "to": told_to}}
+                    _all(forge, _held(*held), _adding("line", content=notice), *pulses)(events)
+                    self.assertEqual(check not in violated(events), excused)
+
+    def test_only_the_checkers_own_pause_is_taken_off_a_requests_wait(self):
+        for pause, excused in (((-500, 100), True), ((-500, -100), False), ((-3000, -500), False)):
+            with self.subTest(pause):
+                events = sound_history()
+                _all(_set("attempt", 0, sent=-500), _adding("own_pause", began=pause[0], ended=pause[1]))(events)
+                self.assertEqual("slow_requests_mark_their_windows" not in violated(events), excused)
 
     def test_a_loss_of_an_alarm_needs_a_hold_that_broke_there_in_a_delay(self):
         for what, breaks, held, end, excused in (

@@ -39,6 +39,11 @@ class Evidence:
         self.acked = [request for request in self.requests.values() if request.acks]
         self.holds = Holds(events)
         self.lives = self._lives()
+        # By stream, the spans of its `delayed` notices.
+        self.delays = defaultdict(set)
+        for line in self.lines:
+            if line.get("short", {}).get("cause") == "delayed" and "stream" in line:
+                self.delays[line["stream"]].add((line["short"]["from"], line["short"]["to"]))
         self.whole_logs = [read for read in events["log"] if read.limit is None and read.ending == "complete"]
         # Entries are [offset, accepted_at, request, row_no, digest]. Other reads are compared with the first whole one.
         self.logs = {read.stream: read.records for read in reversed(self.whole_logs)}

@@ -27,6 +27,15 @@ def _joined(spans):
     return [(first, last) for first, last in stalls if last - first > _GRACE_MS / 2]
 
 
+def _backlog(first, last, begin, until):
+    """From when to when one may land, given a run of delays and a hold in it.
+
+    A stall is over when its hold is, though clients may still see hiccups. Only a hold that passed its bound ends sooner.
+    """
+    ended = last if until - begin > BOUND_MS else min(last, until)
+    return min(last, until), ended + min(ended - first, _LONGEST_BACKLOG_MS)
+
+
 def _awaited(attempts, signs):
     """The producers end together. If that is during a stall or just after one, the stream waits for them until they count as silent."""
     ended = max((attempt.got for attempt in attempts), default=0)
@@ -50,9 +59,10 @@ class Holds:
         waits = [(call.sent, call.got) for call in calls if call.got - call.sent > _NOTICED_MS]
         self._delays = self._signs + waits
         self._backlogs = [
-            (last, last + min(last - first, _LONGEST_BACKLOG_MS))
+            _backlog(first, last, begin, until)
             for first, last in _joined(self._delays)
-            if any(begin < last and first < until for begin, until in self.spans)
+            for begin, until in self.spans
+            if begin < last and first < until
         ]
         self._signs += _awaited(events["attempt"], self._signs)
         self._delays += _awaited(events["attempt"], self._delays)

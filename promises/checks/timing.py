@@ -47,7 +47,8 @@ def rows_sent_on_time_count_or_are_marked(evidence):
     told = [(line["window_start"], line["window_end"]) for line in lines if "rows" in line]
     told += [(line["lost"]["from"], line["lost"]["to"]) for line in lines if "lost" in line]
     for row in evidence.expectations.rows[evidence.run.stream]:
-        sent = min(attempt.sent for attempt in evidence.requests[row["request"]].attempts)
+        first = min(evidence.requests[row["request"]].attempts, key=lambda attempt: attempt.sent)
+        sent = first.sent + _own_pauses_ms(evidence, first.sent, first.got)
         if row["seen"] is not None and -MAX_AHEAD_MS < sent - row["seen"] <= DELAY_MS - NOTICE_MS:
             is_missing = serial.is_left_out(QUERIES["measured"], row)
             kept = not is_missing or not any(w["window_start"] <= row["seen"] < w["window_end"] for w in unmarked)
@@ -60,11 +61,18 @@ def rows_sent_on_time_count_or_are_marked(evidence):
 def slow_requests_mark_their_windows(evidence):
     """Judged from what a producer saw alone: its rows were missing from these windows, or landed in them."""
     attempts = (ack for request in evidence.acked if request.stream == evidence.run.stream for ack in request.acks)
-    waits = [(ack.sent + NOTICE_MS, ack.body["accepted_at"] + 1) for ack in attempts if not ack.body["duplicate"]]
+    spans = [(ack.sent, ack.body["accepted_at"] + 1) for ack in attempts if not ack.body["duplicate"]]
+    waits = [(sent + _own_pauses_ms(evidence, sent, end) + NOTICE_MS, end) for sent, end in spans]
     waits = [(start, end) for start, end in waits if start < end]
     for line, is_markable in _windows(evidence):
         if is_markable and (causes := overlapping(waits, *_extent(evidence, line))):
             yield unless("gap" in line, lambda: f"{line['query']} at {line['window_end']} is not marked for {causes}")
+
+
+def _own_pauses_ms(evidence, start, end):
+    """How long the checker itself stood still in that time. A request that it has yet to write is not the cluster's delay."""
+    pauses = overlapping(((pause.began, pause.ended) for pause in evidence.events["own_pause"]), start, end)
+    return sum(min(ended, end) - max(began, start) for began, ended in pauses)
 
 
 def losses_have_a_cause(evidence):
@@ -145,8 +153,15 @@ def _may_have_missed(evidence, line, end):
         or overlapping(holds.spans, since, end)
         or holds.may_have_begun_to_stall(since + 1)
         or holds.may_not_have_waited(since, end)
+        or _is_in_a_told_backlog(evidence, line, since, end)
         for since in evidence.broken_holds(line["query"]).get(end, [])
     )
+
+
+def _is_in_a_told_backlog(evidence, line, start, end):
+    """A stall marks timers until its backlog has landed, which may be after its hold. Clients must have met it, and a notice must cover it."""
+    told = overlapping(evidence.delays[evidence.life_of(line).stream], start, end)
+    return any(evidence.holds.may_have_had_a_backlog(max(start, since), min(end, until)) for since, until in told)
 
 
 def _may_have_hidden_a_change(evidence, line):
@@ -221,6 +236,7 @@ def only_gaps_mark_windows(evidence):
                 kept = evidence.holds.covers(end - 1) or evidence.holds.may_not_have_waited(end, end)
                 kept = kept or evidence.holds.may_have_begun_to_stall(end, evidence.ticks.elections)
                 kept = kept or _may_have_missed(evidence, line, end)
+                kept = kept or _is_in_a_told_backlog(evidence, line, end - 1, end)
             yield unless(kept, lambda: f"{line['query']} at {line['window_end']} is marked, with no gap in it")
 
 

@@ -10,6 +10,9 @@ from random import Random
 from .. import api
 
 PATIENCE_S = 120
+_WAKE_MS = 20
+# Shorter ones are the usual wait of one thread among many.
+_LEAST_OWN_PAUSE_MS = 100
 
 
 class GaveUp(Exception):
@@ -68,6 +71,14 @@ class Run:
                 step(random)
 
         self.spawn(loop)
+
+    def note_own_pauses(self):
+        due = api.now() + _WAKE_MS
+        while not self.stopping.wait(_WAKE_MS / 1000):
+            woke = api.now()
+            if woke - due >= _LEAST_OWN_PAUSE_MS:
+                self.recorder.write("own_pause", began=due, ended=woke)
+            due = woke + _WAKE_MS
 
     def join(self):
         while self._threads:

@@ -22,6 +22,7 @@ def record(urls, seed, recorder, meanwhile, broker=None):
     names = ("urls", "stream", "brief_stream", "brief_query", "replay_stream")
     recorder.write("run", **{name: getattr(run, name) for name in names})
     Definer(run).set_up(run.random())
+    run.spawn(run.note_own_pauses)
     _start_writers(run)
     _start_definers(run)
     _start_readers(run)
