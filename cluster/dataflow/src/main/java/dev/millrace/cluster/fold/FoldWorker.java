@@ -59,7 +59,7 @@ final class FoldWorker {
         MemoryAccount memory = environment.memory();
         this.queue = queue;
         this.cpuNanos = cpuNanos;
-        bench = new Workbench(partitions, environment.clock()::count);
+        bench = new Workbench(partitions, environment.cpuCount(), environment.clock()::count);
         workspaceBytes = Math.min(WORKSPACE_BYTES, memory.share(MemoryUse.FOLDS).limitBytes() / 32);
         mostScratchBytes = memory.share(MemoryUse.FOLDS).limitBytes() / 2;
         holding = memory.share(MemoryUse.FOLDS).newHolding();

@@ -19,8 +19,11 @@ final class Workbench {
     /** Or once it holds about ten times the work of finishing, sending and merging it, if that is more. */
     private static final long UNSENT_WORK_FOR_A_BYTE = 100;
 
-    /** In a millisecond about so much of a partial is finished, sent and merged, on cores that have other work too. */
-    private static final long BYTES_PER_MS = 25_000;
+    /** In a millisecond a core that has other work too finishes about so much of a partial, and merges as much for three replicas. */
+    private static final long BYTES_PER_CORE_MS = 10_000;
+
+    /** More cores than that takes gain nothing, since one thread finishes the partial. */
+    private static final long MOST_BYTES_PER_MS = 25_000;
 
     /** After going ahead in vain, so many epochs pass before it is tried again. */
     private static final int EPOCHS_AFTER_A_VAIN_TRY = 16;
@@ -61,7 +64,10 @@ final class Workbench {
 
     private final Map<Lane, Ahead> ahead = new EnumMap<>(Lane.class);
 
-    Workbench(int partitions, ObjLongConsumer<Work> counter) {
+    private final long bytesPerMs;
+
+    Workbench(int partitions, int cores, ObjLongConsumer<Work> counter) {
+        bytesPerMs = Math.min(MOST_BYTES_PER_MS, BYTES_PER_CORE_MS * cores);
         this.counter = counter;
         graph = Engine.newGraph(partitions);
     }
@@ -92,7 +98,7 @@ final class Workbench {
 
     private long takesMs(OpenPartial partial) {
         long bytes = usualBytes.getOrDefault(partial.lane, 4 * partial.fold.bytes());
-        return Math.min(bytes / BYTES_PER_MS, partial.lane.epochEnd(0) / 4);
+        return Math.min(bytes / bytesPerMs, partial.lane.epochEnd(0) / 4);
     }
 
     void onFinished(LanePartial partial) {

@@ -37,7 +37,7 @@ class FoldTaskTest {
                             .get(0))
             .schema();
 
-    private final Workbench bench = new Workbench(ClusterView.PARTITIONS, (work, amount) -> {});
+    private final Workbench bench = new Workbench(ClusterView.PARTITIONS, 4, (work, amount) -> {});
     private final List<LanePartial> sent = new ArrayList<>();
     private long queryCount;
     private long nextKey;
