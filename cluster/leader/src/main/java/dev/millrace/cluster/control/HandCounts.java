@@ -31,7 +31,11 @@ final class HandCounts {
     /** Reducers must cut a shard's merge, or the number of messages, to this part. */
     private static final int LEAST_GAIN = 2;
 
-    private static final int MOST_PARTIALS_A_SECOND = 300;
+    /** With fewer, the messages that a hop would save do not make up for it. */
+    private static final int LEAST_FOLDERS_FOR_BUNDLES = 8;
+
+    /** Whole seconds send few messages, and their bytes would need several pairs of reducers. */
+    private static final int LEAST_FOLDERS_FOR_BUNDLES_OF_SECONDS = 300;
 
     /** The pace of ticks changes too often for routes to follow it. */
     private static final long USUAL_TICK_MS = 25;
@@ -226,8 +230,9 @@ final class HandCounts {
             if (dealsEverything) {
                 return folders == 0 ? 0 : 1;
             }
-            long replicas = Math.min(nodes, ClusterView.PARTITIONS * ClusterView.COPIES);
-            boolean gains = folders * 1000L / epochMs > MOST_PARTIALS_A_SECOND
+            long replicas = Math.min(nodes, partitions.size() * ClusterView.COPIES);
+            int least = lane == Lane.WHOLE_SECONDS ? LEAST_FOLDERS_FOR_BUNDLES_OF_SECONDS : LEAST_FOLDERS_FOR_BUNDLES;
+            boolean gains = folders >= least
                     && folders * replicas >= LEAST_GAIN * RoutePlan.COPIES * (count * folders + replicas);
             return gains ? (int) count : 0;
         }

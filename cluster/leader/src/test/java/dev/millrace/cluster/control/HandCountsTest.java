@@ -30,7 +30,7 @@ class HandCountsTest {
                 .singleElement()
                 .returns(List.of(HOT), Way::partitions)
                 .returns(8, Way::hands);
-        assertThat(plan.waysOf(Lane.LONG_PANES)).isEmpty();
+        assertThat(plan.waysOf(Lane.LONG_PANES)).extracting(Way::hands).containsExactly(1);
     }
 
     @Test
