@@ -4,11 +4,13 @@ import dev.millrace.cluster.coverage.LanePartial;
 import dev.millrace.cluster.fold.ShardMail;
 import dev.millrace.cluster.reduce.Dealing;
 import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.ShardId;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -16,6 +18,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -36,6 +39,9 @@ public final class Outbox {
     private static final long RESEND_MS = 200;
 
     private static final long KEEP_MS = 1000;
+
+    /** A little over the usual gap between the ticks of a cluster that has shadows. */
+    private static final long SPARES_WAIT_MS = 30;
 
     /** Slices that are catching up are a few seconds apart. */
     private static final long KEEP_FOR_SLICES_MS = 6000;
@@ -72,6 +78,8 @@ public final class Outbox {
     private final Dealing dealing;
     private final MemoryAccount.Share memory;
     private final Map<Item, Kept> kept = new HashMap<>();
+    private final Queue<LanePartial> waitingSpares = new ArrayDeque<>();
+    private Loop.@Nullable Timer sparesDue;
 
     public Outbox(Environment environment, ShardMail mail, Dealing dealing) {
         this.environment = environment;
@@ -83,15 +91,38 @@ public final class Outbox {
     /** Takes a partial of live batches. A shadow's is a spare, which nobody will ask for. */
     public void sendLive(LanePartial partial) {
         if (partial.spare()) {
-            dealing.send(partial, () -> {});
+            sendSpare(partial);
             return;
         }
+        sendWaitingSpares();
         dealing.measure(partial);
         if (dealing.hasReducersFor(partial)) {
             boolean hasRoom = memory.usedBytes() + partial.byteCount() < memory.limitBytes() / 4;
             send(Rerun.servedAs(partial.shards().get(0)), partial, Map.of(REDUCERS, FOUNDING_PARTITIONS), hasRoom);
         } else {
             dealing.send(partial, () -> {});
+        }
+    }
+
+    /** One that comes at every tick waits for this node's next partial, which goes to the same nodes, and shares its packets. */
+    private void sendSpare(LanePartial spare) {
+        waitingSpares.add(spare);
+        memory.take(spare.byteCount());
+        if (!spare.lane().closesEveryTick()) {
+            sendWaitingSpares();
+        } else if (sparesDue == null) {
+            sparesDue = environment.loop().schedule(SPARES_WAIT_MS, this::sendWaitingSpares);
+        }
+    }
+
+    private void sendWaitingSpares() {
+        if (sparesDue != null) {
+            sparesDue.cancel();
+            sparesDue = null;
+        }
+        for (LanePartial spare = waitingSpares.poll(); spare != null; spare = waitingSpares.poll()) {
+            memory.giveBack(spare.byteCount());
+            dealing.send(spare, () -> {});
         }
     }
 
