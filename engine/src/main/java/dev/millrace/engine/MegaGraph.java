@@ -35,6 +35,9 @@ public interface MegaGraph {
     /** Holds for everything from now on. There are none at first. */
     void limitTo(FoldLimits limits);
 
+    /** Lets it keep about so many bytes of recent texts and of what follows from them, if that is more than it would anyway. */
+    void rememberTextsIn(long bytes);
+
     /** The action is run often during long work, with the bytes that this holds. It may make the thread wait. */
     void pauseWith(LongConsumer action);
 

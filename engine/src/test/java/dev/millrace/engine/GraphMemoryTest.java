@@ -117,7 +117,7 @@ final class GraphMemoryTest {
 
     @Test
     void twentyFunctionsOfManyTextsAreAllRemembered() {
-        graph.limitTo(new FoldLimits(32 * MB, false, 0, FoldLimits.UNTIMED, () -> false));
+        graph.rememberTextsIn(96 * MB);
         TestStream stream = TestStream.of(0, "meter VARCHAR");
         List<RegisteredQuery> alerts = LongStream.range(0, 200)
                 .mapToObj(id ->

@@ -157,7 +157,12 @@ public final class MergedPlans implements MegaGraph {
     public void limitTo(FoldLimits limits) {
         work.limits = limits;
         blocks.limitTo(limits.bytes());
-        work.evaluator.memos.limitTo(limits.bytes());
+    }
+
+    @Override
+    public void rememberTextsIn(long bytes) {
+        blocks.texts.allow(bytes / 3);
+        work.evaluator.memos.allow(bytes - bytes / 3);
     }
 
     @Override

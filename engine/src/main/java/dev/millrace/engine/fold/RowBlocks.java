@@ -4,7 +4,7 @@ import dev.millrace.engine.table.JoinScratch;
 import dev.millrace.engine.time.RuleChange;
 import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.Schema;
-import dev.millrace.records.encoding.TextPool;
+import dev.millrace.records.encoding.TextPools;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 
 /** A graph's blocks, for the schemas that it has read most lately. One for each of 10,000 streams would take a gigabyte. */
@@ -15,7 +15,7 @@ final class RowBlocks {
 
     private final RuleChange rules;
     private final Object2ObjectLinkedOpenHashMap<Schema, RowBlock> oldestFirst = new Object2ObjectLinkedOpenHashMap<>();
-    private final TextPool texts = new TextPool();
+    final TextPools texts = new TextPools();
     private int columns;
     private long mostBytes = Long.MAX_VALUE;
 

@@ -5,9 +5,6 @@ import java.util.List;
 
 /** The room that one thread's {@link TextMemo}s share. Each may want as much as its pool of texts, and there may be thousands. */
 public final class TextMemos {
-    /** With this much, about thirty can each remember a whole pool. */
-    private static final long MOST_BYTES = 64 << 20;
-
     private static final long LEAST_ROOM_BYTES = 16 << 20;
     /** After so many blocks with no room, all start again, so that those which are in use now get it. */
     private static final int BLOCKS_WHILE_FULL = 1024;
@@ -18,9 +15,8 @@ public final class TextMemos {
     /** Since one was first refused, or 0. */
     private int blocksWhileFull;
 
-    /** Takes what the thread's partials may hold. */
-    public void limitTo(long partialBytes) {
-        roomBytes = Math.max(LEAST_ROOM_BYTES, 2 * Math.min(MOST_BYTES / 2, partialBytes));
+    public void allow(long mostBytes) {
+        roomBytes = Math.max(LEAST_ROOM_BYTES, mostBytes);
     }
 
     public long retainedBytes() {

@@ -9,7 +9,7 @@ import dev.millrace.records.ColumnType;
 import dev.millrace.records.Invariants;
 import dev.millrace.records.encoding.RowsReader;
 import dev.millrace.records.encoding.RowsWriter;
-import dev.millrace.records.encoding.TextPool;
+import dev.millrace.records.encoding.TextPools;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.Expr;
 import java.util.Arrays;
@@ -43,7 +43,7 @@ final class IndexRig implements MatchSink {
     private final PredicateIndex index = new PredicateIndex();
     private final RowEvaluator evaluator = new RowEvaluator();
     private final MatchWorkspace work = new MatchWorkspace(evaluator);
-    private final TextPool pool = new TextPool();
+    private final TextPools pool = new TextPools();
     private final Slots<Fold> folds = new Slots<>();
 
     IndexRig(String columns) {

@@ -80,12 +80,12 @@ class PredicateIndexTest {
         IndexRig rig = new IndexRig("k INT, n BIGINT");
         int[] rows = IntStream.range(0, 100).toArray();
         for (int row : rows) {
-            rig.batch.column(0).longs[row] = row - 50;
+            rig.batch.column(0).longs[row] = row - 50L;
             rig.batch.column(1).longs[row] = row % 10;
             rig.add("k::VARCHAR = '%d'".formatted(row - 50), 0);
         }
         rig.batch.column(0).setNull(50);
-        assertThat(rig.match(rows)).isLessThan(10 * rows.length);
+        assertThat(rig.match(rows)).isLessThan(10L * rows.length);
 
         for (String text : List.of("7", "07", "+7", " 7", "-0", "7.0", "", "4294967303")) {
             rig.add("k::VARCHAR = '" + text + "'", 0);

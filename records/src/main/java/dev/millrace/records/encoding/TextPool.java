@@ -6,7 +6,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
 /**
- * Recently decoded texts. One that comes again has the same <em>tag</em>, by which what follows from it can be remembered across blocks. No
+ * Recently decoded texts of one column. One that comes again has the same <em>tag</em>, by which what follows from it can be remembered across blocks. No
  * tag is ever given to two texts. It holds no strings, which the collector would have to track and copy. For one thread.
  *
  * <p>A text has a <em>bucket</em> of eight places. Once it would have to push another out, it is taken in only now and then. So where there are more
@@ -17,13 +17,11 @@ public final class TextPool {
     public static final long NO_TAG = 0;
 
     private static final int PLACE_BITS = 17;
+    static final int MOST_PLACES = 1 << PLACE_BITS;
     private static final int LONGEST_TEXT = 256;
     private static final int LENGTH_BITS = 9;
     private static final int FEWEST_PLACES = 16;
     private static final int RING_BYTES_FOR_A_PLACE = 64;
-
-    /** With what others remember about its text. */
-    private static final int BYTES_FOR_A_PLACE = 128;
 
     private static final int RUN = 64;
     private static final int PLACES_IN_A_BUCKET = Long.BYTES;
@@ -38,6 +36,7 @@ public final class TextPool {
     /** Only written, so that the compiler keeps the reads that warm the cache. */
     long warmed;
 
+    private final TextPools all;
     private final int[] starts = new int[RUN];
     private final int[] ends = new int[RUN];
     private final int[] hashes = new int[RUN];
@@ -55,28 +54,25 @@ public final class TextPool {
     private byte[] ring = {};
 
     private long written;
-    private long tagsGiven;
     private long misses;
     private long missesAtGrowth;
-    private int mostPlaces = 1 << PLACE_BITS;
+
+    TextPool(TextPools all) {
+        this.all = all;
+    }
 
     /** Different tags of texts that are in the pool together have different places, all small while the pool is. */
     public static int placeOf(long tag) {
         return (int) tag & ((1 << PLACE_BITS) - 1);
     }
 
-    /** It grows no further than about this. */
-    public void limitTo(long bytes) {
-        mostPlaces = (int) Math.min(1 << PLACE_BITS, bytes / BYTES_FOR_A_PLACE);
-    }
-
-    public long retainedBytes() {
+    private long retainedBytes() {
         return (long) Long.BYTES * words.length + ring.length;
     }
 
     /** Reads as many texts as the two arrays have room for. */
     void decode(ByteReader in, String[] intoTexts, long[] intoTags) {
-        if (placeCount() == 0 || (misses - missesAtGrowth > placeCount() / 2 && 2 * placeCount() <= mostPlaces)) {
+        if (placeCount() == 0 || (misses - missesAtGrowth > placeCount() / 2 && all.mayDouble(placeCount(), retainedBytes()))) {
             grow();
         }
         for (int first = 0; first < intoTexts.length; first += RUN) {
@@ -138,7 +134,7 @@ public final class TextPool {
         marks[bucketOf(hash)] = (marks[bucketOf(hash)] & ~(0xFFL << shift)) | (long) markOf(hash) << shift;
         written += offsetOf(written) + length > ring.length ? ring.length - offsetOf(written) : 0;
         System.arraycopy(array, from, ring, offsetOf(written), length);
-        words[2 * chosen] = ++tagsGiven << PLACE_BITS | chosen;
+        words[2 * chosen] = all.nextSerial() << PLACE_BITS | chosen;
         words[2 * chosen + 1] = written << LENGTH_BITS | length;
         written += length;
         return words[2 * chosen];
@@ -177,10 +173,12 @@ public final class TextPool {
     }
 
     private void grow() {
+        all.onGrown(-placeCount(), -retainedBytes());
         words = new long[2 * Math.max(FEWEST_PLACES, 2 * placeCount())];
         ring = new byte[RING_BYTES_FOR_A_PLACE * placeCount()];
         written = 0;
         missesAtGrowth = misses;
         marks = new long[placeCount() / PLACES_IN_A_BUCKET];
+        all.onGrown(placeCount(), retainedBytes());
     }
 }

@@ -13,11 +13,11 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class TextPoolTest {
-    private final TextPool pool = new TextPool();
+    private final TextPools pools = new TextPools();
 
     @Test
     void noTagIsGivenToTwoTextsWhileTheRingGoesRound() {
-        pool.limitTo(8000);
+        pools.limitTo(8000);
         SplittableRandom random = new SplittableRandom(1);
         Map<Long, String> byTag = new HashMap<>();
         int repeats = 0;
@@ -46,7 +46,7 @@ class TextPoolTest {
 
     @Test
     void commonTextsKeepTheirTagsAmongFarMoreRareOnesThanThereArePlaces() {
-        pool.limitTo(256 * 128);
+        pools.limitTo(256 * 128);
         Set<Long> tagsOfCommon = new HashSet<>();
         int untagged = 0;
         for (int round = 0; round < 1000; round++) {
@@ -62,12 +62,36 @@ class TextPoolTest {
         assertThat(untagged).isLessThan(200);
     }
 
+    @Test
+    void aColumnOfCountlessTextsLeavesAnotherColumnsTheirTags() {
+        pools.limitTo(1024 * 128);
+        pools.allow(1 << 20);
+        String[] hosts = new String[200];
+        Arrays.setAll(hosts, at -> "host " + at);
+        Set<Long> ofMessages = new HashSet<>();
+        long[] before = {};
+        for (int round = 0; round < 20; round++) {
+            before = decode(0, hosts);
+            String[] messages = new String[5000];
+            String rare = " of " + round;
+            Arrays.setAll(messages, at -> at + rare);
+            Arrays.stream(decode(1, messages)).filter(tag -> tag != TextPool.NO_TAG).forEach(ofMessages::add);
+        }
+
+        assertThat(decode(0, hosts)).isEqualTo(before);
+        assertThat(ofMessages).isNotEmpty().doesNotContainAnyElementsOf(Arrays.stream(before).boxed().toList());
+    }
+
     private long[] decode(String[] texts) {
+        return decode(0, texts);
+    }
+
+    private long[] decode(int column, String[] texts) {
         ByteWriter out = new ByteWriter();
         Arrays.stream(texts).forEach(out::putText);
         String[] decoded = new String[texts.length];
         long[] tags = new long[texts.length];
-        pool.decode(new ByteReader(out.view()), decoded, tags);
+        pools.of(column).decode(new ByteReader(out.view()), decoded, tags);
         assertThat(decoded).isEqualTo(texts);
         return tags;
     }

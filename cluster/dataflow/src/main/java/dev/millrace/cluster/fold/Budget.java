@@ -48,6 +48,9 @@ final class Budget {
     /** Longer than the three holders may take over their turns at a rerun. */
     private static final long HOPELESS_AFTER_MS = 240_000;
 
+    /** Enough for three columns of very many texts, and twenty expressions on them. */
+    private static final long MOST_TEXT_BYTES = 128 << 20;
+
     private static final long ROOMY_FOR_MS = 60_000;
 
     private static final int PIECES_FOR_FOUNDING_SHARDS = 4;
@@ -99,6 +102,11 @@ final class Budget {
     static int foundingWorkersIn(MemoryAccount memory) {
         long forEach = Math.max(2 * IDLE_WORKER_BYTES, PIECES_FOR_FOUNDING_SHARDS * memory.pieceBytes());
         return (int) Math.min(Integer.MAX_VALUE, memory.share(MemoryUse.FOLDS).limitBytes() / forEach);
+    }
+
+    /** What each of so many founding workers may remember of texts. It is far from the scratch space that one has to give up. */
+    static long textBytesOfEach(int workers, MemoryAccount memory) {
+        return Math.min(MOST_TEXT_BYTES, memory.share(MemoryUse.FOLDS).limitBytes() / (2 + Math.max(2, workers)));
     }
 
     /** A fork's work has no limit, since it gets only its share of the CPU. */
