@@ -1,5 +1,6 @@
 package dev.millrace.cli.local;
 
+import java.util.function.Function;
 import dev.millrace.engine.Engine;
 import dev.millrace.engine.Lane;
 import dev.millrace.engine.LoggedRows;
@@ -30,6 +31,7 @@ final class EngineDrill {
     private static final int FOLDERS = 2;
     private static final int BATCHES = 12;
     private static final int MOST_BATCH_ROWS = 2000;
+    private static final int BROAD_BATCH_ROWS = 200;
     private static final long TICK_MS = 200;
     private static final long START = 1_800_000_000_000L;
 
@@ -41,7 +43,7 @@ final class EngineDrill {
     private final SplittableRandom random = new SplittableRandom(3);
     private final List<Schema> schemas = new ArrayList<>();
     private final List<RegisteredQuery> queries = new ArrayList<>();
-    private final List<Bytes> batches;
+    private final Source source;
     private final Map<Lane, List<WindowShard>> shards = new EnumMap<>(Lane.class);
     private final Map<Lane, List<MegaGraph.Fold>> folds = new EnumMap<>(Lane.class);
     private MegaGraph graph = Engine.newGraph(PARTITIONS);
@@ -50,9 +52,35 @@ final class EngineDrill {
     private long offset;
     private long rowsOut;
 
-    EngineDrill() {
+    /** Gives a stream's next batch. */
+    private interface Source {
+        Bytes batchOf(int stream, long acceptedAt);
+    }
+
+    /** For the commonest kinds of query. */
+    static EngineDrill usual() {
+        return new EngineDrill(new WarmUpQueries().forEngine(), schemas -> {
+            SplittableRandom random = new SplittableRandom(5);
+            List<Bytes> batches = IntStream.range(0, BATCHES)
+                    .mapToObj(batch ->
+                            WarmUpRows.binary(schemas.get(0), random, batch, 1 + MOST_BATCH_ROWS * batch / BATCHES))
+                    .toList();
+            return (stream, acceptedAt) -> stream == 0
+                    ? batches.get(random.nextInt(BATCHES))
+                    : WarmUpRows.timed(schemas.get(1), random, acceptedAt);
+        });
+    }
+
+    static EngineDrill broad() {
+        BroadRules rules = new BroadRules();
+        return new EngineDrill(
+                rules.sql(),
+                schemas -> (stream, acceptedAt) -> rules.rows(schemas.get(stream), acceptedAt, BROAD_BATCH_ROWS));
+    }
+
+    private EngineDrill(String sql, Function<List<Schema>, Source> sourceFor) {
         List<String> streams = new ArrayList<>();
-        for (Statement statement : SqlCompiler.compile(new WarmUpQueries().forEngine(), name -> null)) {
+        for (Statement statement : SqlCompiler.compile(sql, name -> null)) {
             if (statement instanceof Statement.CreateStream stream) {
                 streams.add(stream.name().key());
                 schemas.add(stream.schema());
@@ -67,10 +95,7 @@ final class EngineDrill {
                         Codec.of(QueryPlan.class).encode(plan).toArray()));
             }
         }
-        batches = IntStream.range(0, BATCHES)
-                .mapToObj(batch ->
-                        WarmUpRows.binary(schemas.get(0), random, batch, 1 + MOST_BATCH_ROWS * batch / BATCHES))
-                .toList();
+        source = sourceFor.apply(schemas);
         beginLife();
     }
 
@@ -113,11 +138,11 @@ final class EngineDrill {
         for (Lane lane : shards.keySet()) {
             open.add(folds.computeIfAbsent(lane, this::openFolds).get(folder));
         }
-        Bytes rows = batches.get(random.nextInt(BATCHES));
-        graph.fold(new LoggedRows(0, schemas.get(0), acceptedAt, offset, rows, new int[0]), open);
-        Bytes timed = WarmUpRows.timed(schemas.get(1), random, acceptedAt);
         long watermark = acceptedAt - WarmUpQueries.WATERMARK_DELAY_MS;
-        graph.fold(new LoggedRows(1, schemas.get(1), acceptedAt, offset, timed, new int[0], watermark), open);
+        for (int stream = 0; stream < schemas.size(); stream++) {
+            Bytes rows = source.batchOf(stream, acceptedAt);
+            graph.fold(new LoggedRows(stream, schemas.get(stream), acceptedAt, offset, rows, new int[0], watermark), open);
+        }
         offset += MOST_BATCH_ROWS;
     }
 

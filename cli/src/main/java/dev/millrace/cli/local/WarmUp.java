@@ -1,5 +1,6 @@
 package dev.millrace.cli.local;
 
+import java.util.List;
 import dev.millrace.server.NodeConfig;
 import dev.millrace.server.RunningNode;
 import dev.millrace.server.runtime.QuietThreads;
@@ -97,8 +98,12 @@ final class WarmUp {
     }
 
     private void drillEngine() {
-        for (EngineDrill drill = new EngineDrill(); !isOver; Machine.pause(DRILL_GAP_MS)) {
-            drill.runASecond();
+        // Fewer cores have no time to compile more than the commonest paths.
+        List<EngineDrill> drills = Runtime.getRuntime().availableProcessors() < CORES_FOR_USUAL_WAIT
+                ? List.of(EngineDrill.usual())
+                : List.of(EngineDrill.usual(), EngineDrill.broad());
+        for (; !isOver; Machine.pause(DRILL_GAP_MS)) {
+            drills.forEach(EngineDrill::runASecond);
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.millrace.cli.local;
 
+import org.jspecify.annotations.Nullable;
 import static dev.millrace.cli.local.WarmUpQueries.AREAS;
 import static dev.millrace.cli.local.WarmUpQueries.SITES;
 import static dev.millrace.cli.local.WarmUpQueries.ZONES;
@@ -78,15 +79,15 @@ final class WarmUpRows {
                 "area/" + area + "/" + site);
     }
 
-    private static void put(RowsWriter writer, List<Object> values) {
+    static void put(RowsWriter writer, List<? extends @Nullable Object> values) {
         for (int column = 0; column < values.size(); column++) {
             Object value = values.get(column);
             if (value instanceof Long whole) {
                 writer.putLong(column, whole);
             } else if (value instanceof Double real) {
                 writer.putDouble(column, real);
-            } else {
-                writer.putText(column, (String) value);
+            } else if (value instanceof String text) {
+                writer.putText(column, text);
             }
         }
         writer.endRow();
