@@ -34,7 +34,8 @@ class SharedHavingTest {
     void thoseThatComeAndGoEqualTheNaiveRun(int seed) {
         Random random = new Random(seed);
         RandomRun run = new RandomRun(seed, WindowLimits.DEFAULT);
-        RandomisedEngineTest.check(run, run.run(() -> select(random, 200L << random.nextInt(1 + seed % 2)), 160, 60, 40));
+        RandomisedEngineTest.check(
+                run, run.run(() -> select(random, 200L << random.nextInt(1 + seed % 2)), 160, 60, 40));
     }
 
     @Test

@@ -157,15 +157,17 @@ final class BroadRules {
 
     private String select(String address) {
         String condition = oneOf(CONDITIONS);
-        String where = " WHERE " + (random.nextInt(4) == 0 ? condition + " AND " + address : address + " AND " + condition);
+        String where =
+                " WHERE " + (random.nextInt(4) == 0 ? condition + " AND " + address : address + " AND " + condition);
         int form = random.nextInt(10);
         if (form == 0) {
             return "SELECT id, " + oneOf(KEYS) + " AS k, " + oneOf(AMOUNTS) + " AS a FROM broad" + where
                     + " AND amount > 9!";
         }
         String rest = IntStream.range(0, random.nextInt(1, 4))
-                        .mapToObj(at -> oneOf(form == 1 && at == 0 ? STATISTICS : AGGREGATES).replace("@", oneOf(AMOUNTS))
-                                + " AS a" + at)
+                        .mapToObj(
+                                at -> oneOf(form == 1 && at == 0 ? STATISTICS : AGGREGATES)
+                                                .replace("@", oneOf(AMOUNTS)) + " AS a" + at)
                         .collect(Collectors.joining(", "))
                 + " FROM " + oneOf(WINDOWS) + where + " GROUP BY window_end";
         return form < 7
@@ -175,12 +177,11 @@ final class BroadRules {
 
     private String filled(String sql) {
         String site = Integer.toString(random.nextInt(SITES));
-        return BLANKS.matcher(sql)
-                .replaceAll(blank -> switch (blank.group()) {
-                    case "#" -> site;
-                    case "?" -> Double.toString(random.nextInt(800) / 10.0);
-                    default -> Integer.toString(random.nextInt(1, 10));
-                });
+        return BLANKS.matcher(sql).replaceAll(blank -> switch (blank.group()) {
+            case "#" -> site;
+            case "?" -> Double.toString(random.nextInt(800) / 10.0);
+            default -> Integer.toString(random.nextInt(1, 10));
+        });
     }
 
     private String oneOf(List<String> choices) {

@@ -1,6 +1,5 @@
 package dev.millrace.cli.local;
 
-import java.util.function.Function;
 import dev.millrace.engine.Engine;
 import dev.millrace.engine.Lane;
 import dev.millrace.engine.LoggedRows;
@@ -18,6 +17,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -141,7 +141,8 @@ final class EngineDrill {
         long watermark = acceptedAt - WarmUpQueries.WATERMARK_DELAY_MS;
         for (int stream = 0; stream < schemas.size(); stream++) {
             Bytes rows = source.batchOf(stream, acceptedAt);
-            graph.fold(new LoggedRows(stream, schemas.get(stream), acceptedAt, offset, rows, new int[0], watermark), open);
+            graph.fold(
+                    new LoggedRows(stream, schemas.get(stream), acceptedAt, offset, rows, new int[0], watermark), open);
         }
         offset += MOST_BATCH_ROWS;
     }

@@ -1,10 +1,10 @@
 package dev.millrace.cli.local;
 
-import java.util.List;
 import dev.millrace.server.NodeConfig;
 import dev.millrace.server.RunningNode;
 import dev.millrace.server.runtime.QuietThreads;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;

@@ -1,6 +1,5 @@
 package dev.millrace.cli.local;
 
-import org.jspecify.annotations.Nullable;
 import static dev.millrace.cli.local.WarmUpQueries.AREAS;
 import static dev.millrace.cli.local.WarmUpQueries.SITES;
 import static dev.millrace.cli.local.WarmUpQueries.ZONES;
@@ -11,6 +10,7 @@ import dev.millrace.records.encoding.RowsWriter;
 import dev.millrace.records.wire.Bytes;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /** Made-up rows for the streams of {@link WarmUpQueries}. Most producers have the ids of one zone, and some of those go round them in order. */
 final class WarmUpRows {

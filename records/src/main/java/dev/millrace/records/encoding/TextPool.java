@@ -72,7 +72,8 @@ public final class TextPool {
 
     /** Reads as many texts as the two arrays have room for. */
     void decode(ByteReader in, String[] intoTexts, long[] intoTags) {
-        if (placeCount() == 0 || (misses - missesAtGrowth > placeCount() / 2 && all.mayDouble(placeCount(), retainedBytes()))) {
+        if (placeCount() == 0
+                || (misses - missesAtGrowth > placeCount() / 2 && all.mayDouble(placeCount(), retainedBytes()))) {
             grow();
         }
         for (int first = 0; first < intoTexts.length; first += RUN) {

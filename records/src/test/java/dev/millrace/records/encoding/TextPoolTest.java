@@ -75,11 +75,15 @@ class TextPoolTest {
             String[] messages = new String[5000];
             String rare = " of " + round;
             Arrays.setAll(messages, at -> at + rare);
-            Arrays.stream(decode(1, messages)).filter(tag -> tag != TextPool.NO_TAG).forEach(ofMessages::add);
+            Arrays.stream(decode(1, messages))
+                    .filter(tag -> tag != TextPool.NO_TAG)
+                    .forEach(ofMessages::add);
         }
 
         assertThat(decode(0, hosts)).isEqualTo(before);
-        assertThat(ofMessages).isNotEmpty().doesNotContainAnyElementsOf(Arrays.stream(before).boxed().toList());
+        assertThat(ofMessages)
+                .isNotEmpty()
+                .doesNotContainAnyElementsOf(Arrays.stream(before).boxed().toList());
     }
 
     private long[] decode(String[] texts) {

@@ -19,6 +19,14 @@ final class Backlog {
 
     private final Map<Integer, Queue<Consumer<MegaGraph>>> byStream = new LinkedHashMap<>();
 
+    int size() {
+        int size = 0;
+        for (Queue<Consumer<MegaGraph>> waiting : byStream.values()) {
+            size += waiting.size();
+        }
+        return size;
+    }
+
     void add(Update update) {
         byStream.computeIfAbsent(update.streamId(), absent -> new ArrayDeque<>())
                 .add(update.action());

@@ -36,6 +36,9 @@ public final class FoldStage {
     /** Ticks without batches are far apart, and whatever a worker has not learnt by then holds up its first batch. */
     private static final int CHANGES_AN_EMPTY_TICK = 2048;
 
+    /** Enough for the queries that come and go all the time. */
+    private static final int CHANGES_OUT_OF_TURN = 8;
+
     /** With jobs in hand, a worker need not stand idle until the loop has heard of the last. */
     private static final int MOST_JOBS_IN_HAND = 8;
 
@@ -45,6 +48,7 @@ public final class FoldStage {
     private final Environment environment;
     private final ClusterView view;
     private final TableSource tables;
+    private final Headway headway;
     private final Budget budget;
     private final FoldLine line;
     private final ShadowLine shadows;
@@ -66,6 +70,7 @@ public final class FoldStage {
             Consumer<LanePartial> output) {
         this.environment = environment;
         this.tables = tables;
+        this.headway = headway;
         view = ticks.view();
         FoldContext node = new FoldContext(environment, ticks, tables, headway);
         budget = Budget.ofFoundingShards(ticks, environment.clock(), environment.memory());
@@ -155,12 +160,13 @@ public final class FoldStage {
         int wanted = workerCount == 1 && mayBeShadow() ? 2 : workerCount;
         if (workers.size() < wanted) {
             Consumer<MegaGraph> standingQueries = FoundingQueries.in(view);
+            long textBytes = Budget.textBytesOfEach(wanted, environment.memory());
             LongSupplier cpuNanos = environment.clock()::threadCpuNanos;
             practice.onChanges(workers.isEmpty() ? view.catalog().queries().size() : 0);
             while (workers.size() < wanted) {
                 FoldWorker worker =
                         new FoldWorker(environment.newCpuQueue(), ClusterView.PARTITIONS, cpuNanos, environment);
-                worker.change(standingQueries);
+                worker.change(standingQueries.andThen(graph -> graph.rememberTextsIn(textBytes)));
                 workers.add(worker);
             }
         }
@@ -172,7 +178,39 @@ public final class FoldStage {
     }
 
     private int neededWorkers() {
-        return Math.min(workerCount, demand.workersFor(line.unfinishedWork()));
+        int needed = Math.min(workerCount, demand.workersFor(line.unfinishedWork()));
+        return needed == 1 || workers.isEmpty() ? needed : Math.min(needed, readyWorkers());
+    }
+
+    /** How many come before the first that is far behind. */
+    private int readyWorkers() {
+        int ready = 0;
+        while (ready < workers.size() && !isFarBehind(workers.get(ready))) {
+            ready++;
+        }
+        return ready;
+    }
+
+    /** A job would wait for it to learn its queries for far longer than for the first worker. */
+    private boolean isFarBehind(FoldWorker worker) {
+        return worker.changesBehind() > workers.get(0).changesBehind() + CHANGES_AN_EMPTY_TICK;
+    }
+
+    /**
+     * Every worker plans every query, and the first rows need only the first worker. So the others learn a burst one after another, and
+     * only with CPU to spare unless the load calls for them.
+     */
+    private void catchUp(boolean isTickEmpty) {
+        int wanted = demand.workersFor(line.unfinishedWork());
+        boolean hasTurn = true;
+        for (int number = 0; number < workers.size(); number++) {
+            FoldWorker worker = workers.get(number);
+            boolean isFree = !isTickEmpty || worker.isIdle();
+            boolean learns = number < wanted || (hasTurn && isFree && (isTickEmpty || headway.hasSpareCpu()));
+            boolean hurries = isTickEmpty || (number < wanted && isFarBehind(worker) && worker.isIdle());
+            worker.catchUp(!learns ? CHANGES_OUT_OF_TURN : hurries ? CHANGES_AN_EMPTY_TICK : CHANGES_A_TICK);
+            hasTurn &= isFree && worker.changesBehind() == 0;
+        }
     }
 
     /** Call before any of the tick's batches is given to this stage, and {@link #run} after the last. */
@@ -182,8 +220,7 @@ public final class FoldStage {
             workers.forEach(worker -> worker.changeSoon(changes));
             practice.onChanges(changes.size());
         }
-        int most = tick.batches().isEmpty() ? CHANGES_AN_EMPTY_TICK : CHANGES_A_TICK;
-        workers.forEach(worker -> worker.catchUp(most));
+        catchUp(tick.batches().isEmpty());
         prepare();
         forks.learn(tick);
         // By the next turn the tick's own batches have been offered, and can join the partials that it closes.
@@ -230,7 +267,9 @@ public final class FoldStage {
             shadows.giveBack();
         }
         for (FoldWorker worker : workers.subList(0, workerCount)) {
-            FoldJob job = worker.taskCount() == 0 ? line.queue.takeNext(needed.contains(worker)) : null;
+            FoldJob job = worker.taskCount() == 0 && !isFarBehind(worker)
+                    ? line.queue.takeNext(needed.contains(worker))
+                    : null;
             if (job != null) {
                 start(job, worker);
             }
@@ -268,7 +307,7 @@ public final class FoldStage {
     private void practise(List<LoadedBatch> batch) {
         long nowMs = environment.clock().steadyMs();
         FoldJob job = new FoldJob(batch, Scope.FOUNDING, true, nowMs, partial -> {}, () -> {});
-        int chosen = workers.isEmpty() ? Practice.NOBODY : practice.choose(demand.workersFor(0), job.rows(), nowMs);
+        int chosen = practice.choose(demand.workersFor(0), readyWorkers(), job.rows(), nowMs);
         if (chosen != Practice.NOBODY) {
             MemoryAccount.Share memory = environment.memory().share(MemoryUse.FOLDS);
             memory.take(FoldJob.bytesOf(batch));

@@ -92,6 +92,15 @@ final class FoldWorker {
         apply(backlog.take(most));
     }
 
+    /** How many changes it has yet to be given. */
+    int changesBehind() {
+        return backlog.size();
+    }
+
+    boolean isIdle() {
+        return queue.isEmpty();
+    }
+
     boolean hasPartialsDueBy(long time) {
         for (LongIterator ends = dueTimes.iterator(); ends.hasNext(); ) {
             if (ends.nextLong() <= time) {

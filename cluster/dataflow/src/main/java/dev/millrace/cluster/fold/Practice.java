@@ -32,9 +32,11 @@ final class Practice {
         lacking[worker] = Math.max(0, lacking[worker] - rows);
     }
 
-    /** Which of the two workers that would be called on next is to take a batch of so many rows now, or {@link #NOBODY}. */
-    int choose(int busyWorkers, long rows, long nowMs) {
-        for (int worker = busyWorkers; worker < Math.min(lacking.length, busyWorkers + 2); worker++) {
+    /** Which of the two workers that would be called on next is to take a batch of so many rows now, or {@link #NOBODY}. Only the first so many know their queries. */
+    int choose(int busyWorkers, int readyWorkers, long rows, long nowMs) {
+        for (int worker = busyWorkers;
+                worker < Math.min(Math.min(lacking.length, readyWorkers), busyWorkers + 2);
+                worker++) {
             if (lacking[worker] > FEWEST_ROWS && rows <= MOST_ROWS && nowMs >= nextAtMs) {
                 nextAtMs = nowMs + GAP_MS;
                 onFolded(worker, rows);

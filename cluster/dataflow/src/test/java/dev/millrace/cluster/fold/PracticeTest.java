@@ -41,7 +41,7 @@ class PracticeTest {
     /** One worker folds a batch of 10,000 rows in each millisecond. */
     private List<Integer> chosenOver(int ms) {
         return IntStream.range(0, ms)
-                .mapToObj(now -> practice.choose(1, 10_000, now))
+                .mapToObj(now -> practice.choose(1, Integer.MAX_VALUE, 10_000, now))
                 .filter(worker -> worker != Practice.NOBODY)
                 .toList();
     }

@@ -66,7 +66,8 @@ public final class WorkQueue {
         }
     }
 
-    private boolean isEmpty() {
+    /** Whether no task is under way, not even one that was {@linkplain #post posted}. */
+    public boolean isEmpty() {
         synchronized (tasks) {
             return tasks.isEmpty();
         }
