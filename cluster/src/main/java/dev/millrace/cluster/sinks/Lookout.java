@@ -210,9 +210,9 @@ final class Lookout {
                 : saved.position().logTime();
     }
 
-    /** Call it once every name has been placed. */
-    void proceed() {
-        scouts.proceed();
+    /** Call it once every name has been placed. False if it had no subscription to open. */
+    boolean proceed() {
+        return scouts.proceed();
     }
 
     /** For the log. Call it only once every name has been placed. */
@@ -245,6 +245,10 @@ final class Lookout {
                         .map(some -> new SinkWatch.Behind(some.getKey(), List.copyOf(some.getValue())))
                         .toList(),
                 outage);
+    }
+
+    List<Name> names() {
+        return byKey.values().stream().map(watched -> watched.name).toList();
     }
 
     int size() {

@@ -39,6 +39,7 @@ final class PatternAttempt implements SinkRun, Poster.Owner {
 
     private static final int NAMES_A_TURN = 2_000;
     private static final int MOST_MOVES_AT_ONCE = 1_000;
+    private static final long SURVEY_GAP_MS = 50;
     private static final long READ_AGAIN_MS = 1_000;
     /** For a name that is watched, with its part in a subscription. */
     private static final long NAME_BYTES = 600;
@@ -119,14 +120,27 @@ final class PatternAttempt implements SinkRun, Poster.Owner {
             QueryInfo query = queries.next();
             if (follows(query)) {
                 lookout.place(query.name());
-                survey(query.name());
             }
         }
         hasPlacedAll = !known.hasNext() && !queries.hasNext();
         if (hasPlacedAll) {
-            lookout.proceed();
+            lookOut();
         } else {
             after(1, () -> placeSome(known, queries));
+        }
+    }
+
+    /** New raises wait for the subscriptions, so those go before the survey. */
+    private void lookOut() {
+        after(1, lookout.proceed() ? this::lookOut : () -> surveySome(lookout.names().iterator()));
+    }
+
+    private void surveySome(Iterator<Name> names) {
+        for (int count = 0; count < NAMES_A_TURN && names.hasNext(); count++) {
+            survey(names.next());
+        }
+        if (names.hasNext()) {
+            after(SURVEY_GAP_MS, () -> surveySome(names));
         }
     }
 
@@ -185,7 +199,11 @@ final class PatternAttempt implements SinkRun, Poster.Owner {
             alarmsAmong(rule.queryId()).filter(branches::has).forEach(branches::remind);
         } else if (change instanceof Change.AlarmHandled order) {
             if (sink.givesAlerts() && order.action().kind() == AlarmAction.Kind.SHELVE) {
-                alarmsAmong(order.queryId()).forEach(branches::wake);
+                alarmsAmong(order.queryId()).forEach(alarm -> {
+                    // It may come before the name's turn at the start.
+                    lookout.place(alarm);
+                    branches.wake(alarm);
+                });
             }
         } else {
             alarmsAmong(view.shardMap().queriesRoutedBy(change)).forEach(lookout::place);

@@ -72,8 +72,8 @@ final class Scouts {
         watched.cohort = null;
     }
 
-    /** Opens some of the subscriptions that are due. */
-    void proceed() {
+    /** Opens some of the subscriptions that are due. False if it opened none. */
+    boolean proceed() {
         int room = 2 * MOST_NAMES;
         for (Cohort cohort : List.copyOf(troops.keySet())) {
             Troop troop = Objects.requireNonNull(troops.get(cohort));
@@ -89,6 +89,7 @@ final class Scouts {
                 troops.put(cohort, troops.remove(cohort));
             }
         }
+        return room < 2 * MOST_NAMES;
     }
 
     void close() {

@@ -1,5 +1,6 @@
 package dev.millrace.simulator.check;
 
+import dev.millrace.sql.plan.SinkTarget;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.fleet.Webhooks;
 import dev.millrace.simulator.history.AlarmOrders;
@@ -85,15 +86,18 @@ final class Posted implements Promise {
                                 .toList()));
     }
 
+    /** In a retry, an alarm's alerts are the same, but may go with other alarms' than before. So they stand for the key. */
     private static Webhooks.Post partFor(String name, Webhooks.Post post) {
+        List<Map<String, @Nullable Object>> own = post.elements().stream()
+                .filter(element -> nameIn(element).equals(name))
+                .toList();
+        boolean isJoined = post.target().format() == SinkTarget.Format.ALERTMANAGER;
         return new Webhooks.Post(
                 post.node(),
                 post.target(),
-                post.key(),
-                post.body(),
-                post.elements().stream()
-                        .filter(element -> nameIn(element).equals(name))
-                        .toList(),
+                isJoined ? own.toString() : post.key(),
+                isJoined ? Bytes.EMPTY : post.body(),
+                own,
                 post.answer(),
                 post.at());
     }
