@@ -43,3 +43,12 @@ To Alertmanager other labels are another alert. The sink already resolved what a
 | Strays waited for the branch's next refresh, which made over a minute in all | Strays call for a refresh at once |
 
 A single sink refreshes when it begins, and so learns whether any key is shelved. A quiet branch never has, so it would have withheld the last raises of an alarm that was dropped or stopped. The view now knows which alarms have ever had a `SHELVE`.
+
+When one name's deleted results end a shared subscription, each name must subscribe alone to find out whose they were. At first only its next subscription did. But an attempt opens a second one, for its recent changes, which could take that turn every time.
+Then no alarm of the cohort paged again. A branch now stays alone until it rests.
+
+## Left as it is
+
+- Another pattern begins afresh. To keep the backlog, the sink would need to know since when it has followed each name.
+- 10,000 alarms that raise at once take [2.7 s](../docs/sinks.md#speed), where 10,000 keys of one alarm take 0.4 s. Each has an attempt, a read and two moves of its own.
+- A retry to Alertmanager may be joined with other alerts under another key, which Alertmanager ignores. The simulator's checker tells a repeat by its alerts.

@@ -36,6 +36,8 @@ final class Branch implements Berth {
 
     /** Whether it has changes or an order to pass on, and not only a refresh. */
     boolean isUrgent;
+    /** It was in a subscription that one of its names ended for all. It shares none until it rests, since an attempt opens several. */
+    boolean goesAlone;
 
     private @Nullable Attempt attempt;
     /** As it was when its last run began, and so is the cohort. */
@@ -87,6 +89,7 @@ final class Branch implements Berth {
             running.rest();
             attempt = null;
             failures = 0;
+            goesAlone = false;
             return false;
         } else if (idle != null && whole.lookout.wouldBePaidBy(name, idle)) {
             running.save();
@@ -199,12 +202,12 @@ final class Branch implements Berth {
 
     @Override
     public void subscribe(Cursor cursor, long reachedAt, Subscriber subscriber, CompletableFuture<Subscription> reply) {
-        reply.complete(whole.feeds.subscribe(
-                cohort,
-                cursor,
-                reachedAt,
-                () -> !whole.sink.givesAlerts() || whole.lookout.cohortOf(name) == null,
-                subscriber));
+        reply.complete(whole.feeds.subscribe(this, cohort, cursor, reachedAt, subscriber));
+    }
+
+    /** Otherwise the lookout tells of them. */
+    boolean hearsNotices() {
+        return !whole.sink.givesAlerts() || whole.lookout.cohortOf(name) == null;
     }
 
     @Override

@@ -132,7 +132,11 @@ final class PatternAttempt implements SinkRun, Poster.Owner {
 
     /** New raises wait for the subscriptions, so those go before the survey. */
     private void lookOut() {
-        after(1, lookout.proceed() ? this::lookOut : () -> surveySome(lookout.names().iterator()));
+        after(
+                1,
+                lookout.proceed()
+                        ? this::lookOut
+                        : () -> surveySome(lookout.names().iterator()));
     }
 
     private void surveySome(Iterator<Name> names) {

@@ -8,12 +8,9 @@ import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,8 +25,6 @@ final class SharedFeeds {
 
     private final PatternAttempt whole;
     private final Gatherer<Kind, Rider> riders;
-    /** The names that were in a subscription which one of them has ended. Each goes alone once, to find out which. */
-    private final Set<String> suspects = new HashSet<>();
 
     SharedFeeds(PatternAttempt whole) {
         this.whole = whole;
@@ -37,11 +32,10 @@ final class SharedFeeds {
     }
 
     /** Its lines begin by themselves, and a refusal is one of them. Call its methods on the loop. */
-    Subscription subscribe(
-            Cohort cohort, Cursor cursor, long reachedAt, BooleanSupplier hearsNotices, Subscriber subscriber) {
-        Rider rider = new Rider(cursor, hearsNotices, subscriber);
+    Subscription subscribe(Branch branch, Cohort cohort, Cursor cursor, long reachedAt, Subscriber subscriber) {
+        Rider rider = new Rider(branch, cursor, subscriber);
         boolean isRecent = whole.context.view().time() - reachedAt <= RECENT_MS;
-        riders.add(new Kind(cohort, isRecent, suspects.remove(cursor.name()) ? cursor.name() : ""), rider);
+        riders.add(new Kind(cohort, isRecent, branch.goesAlone ? cursor.name() : ""), rider);
         return rider;
     }
 
@@ -82,7 +76,7 @@ final class SharedFeeds {
     private static final class Rider implements Subscription {
         final Cursor cursor;
         final String tag;
-        final BooleanSupplier hearsNotices;
+        final Branch branch;
         final Subscriber subscriber;
         final List<Receipt> owed = new ArrayList<>(0);
 
@@ -91,9 +85,9 @@ final class SharedFeeds {
 
         boolean hasLeft;
 
-        Rider(Cursor cursor, BooleanSupplier hearsNotices, Subscriber subscriber) {
+        Rider(Branch branch, Cursor cursor, Subscriber subscriber) {
             this.cursor = cursor;
-            this.hearsNotices = hearsNotices;
+            this.branch = branch;
             this.subscriber = subscriber;
             tag = Cohort.tagOf(cursor.name());
         }
@@ -223,13 +217,13 @@ final class SharedFeeds {
             if (!isShared || failed.error().code().retryable()) {
                 return failed;
             }
-            suspects.add(rider.cursor.name());
+            rider.branch.goesAlone = true;
             return new ResultLine.Failed(
                     new MillraceException(ErrorCode.UNAVAILABLE, "it shared a subscription that has ended"));
         }
 
         private static void add(Rider rider, ResultLine line, Map<Rider, List<ResultLine>> dealt) {
-            if (!PatternNotices.isNotice(line) || rider.hearsNotices.getAsBoolean()) {
+            if (!PatternNotices.isNotice(line) || rider.branch.hearsNotices()) {
                 dealt.computeIfAbsent(rider, any -> new ArrayList<>(1)).add(line);
             }
         }

@@ -1,6 +1,5 @@
 package dev.millrace.simulator.check;
 
-import dev.millrace.sql.plan.SinkTarget;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.fleet.Webhooks;
 import dev.millrace.simulator.history.AlarmOrders;
@@ -8,6 +7,7 @@ import dev.millrace.simulator.history.AlarmSpec;
 import dev.millrace.simulator.history.History;
 import dev.millrace.simulator.history.Life;
 import dev.millrace.simulator.history.QuerySpec;
+import dev.millrace.sql.plan.SinkTarget;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;

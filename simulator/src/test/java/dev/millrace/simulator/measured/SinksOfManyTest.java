@@ -242,6 +242,26 @@ class SinksOfManyTest {
     }
 
     @Test
+    void resultsThatArePurgedOrExpiredStopNoAlarmsPages() {
+        desk.sql(each(IntStream.range(0, 6), SinksOfManyTest::alarm)
+                + alarm(6).replace("labels", "retention = '2 seconds', labels")
+                + PAGE);
+        for (int round = 0; round < 4; round++) {
+            run(3000);
+            desk.sql("ALTER SINK page PAUSE");
+            send(IntStream.range(0, 7), 0);
+            send(IntStream.range(0, 7), 1);
+            desk.sql("PURGE ALARM over_1");
+            run(40_000 + 7 * round);
+            desk.sql("ALTER SINK page RESUME");
+            send(IntStream.range(0, 7), 0);
+            run(5000);
+            assertThat(firing("alertname")).containsAll(texts("over_", IntStream.range(0, 7)));
+            send(IntStream.range(0, 7), 1);
+        }
+    }
+
+    @Test
     void aPostThatAWebhookAlwaysRefusesHoldsUpOnlyItsAlarm() {
         desk.sql(each(IntStream.range(0, 10), SinksOfManyTest::alarm) + HOOK);
         desk.fleet.webhooks().refuseWhen(post -> post.toString().contains("over_1"));
