@@ -82,6 +82,7 @@ Each file records one design decision: the problem, what was tried and measured,
 - [missing-rows](missing-rows.md): What a missing row of results means
 - [mixes](mixes.md): Mixes are data, and the reference knows where each query can match
 - [more-than-one-loss](more-than-one-loss.md): Rot, a second lost disk, and wrong clocks
+- [mixes-on-a-cluster](mixes-on-a-cluster.md): Where `utility`, `services` and `varied` spend a cluster's cores
 - [no-cliffs](no-cliffs.md): A filter costs by its matches, however it is spelt
 - [node-io](node-io.md): One Netty loop for the node and its peers, and HTTP beside it
 - [notices](notices.md): Notices, and cursors that name their life

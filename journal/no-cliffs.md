@@ -38,6 +38,8 @@ Dimensions that are evaluated lazily for each row were considered, and not built
 
 ## Still open
 
+This list is from before [the work on a cluster](mixes-on-a-cluster.md), which mended the shared `HAVING`.
+
 - The mixes `utility` and `services` were written before any tuning to them, and miss their aim of 2M records a second on 3 nodes and 8 cores. On a busy machine, `utility` took 110,000 to 157,000 of 2M offered, partway through this work.
   At the end of it, one run of `services` held 200,000 with a p99 of 126 ms, on 5.1 cores, of which 2.0 folded. None of 329,669 windows was wrong or missing.
   That run still failed: its first seconds were 3.7 s late, with `gap` and `lost` marks, while the compilers took 2.1 cores.

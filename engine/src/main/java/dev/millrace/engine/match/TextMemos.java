@@ -32,7 +32,7 @@ public final class TextMemos {
     }
 
     void beginBlock() {
-        if (bytes > 2 * roomBytes || (blocksWhileFull > 0 && ++blocksWhileFull > BLOCKS_WHILE_FULL)) {
+        if (bytes > roomBytes + LEAST_ROOM_BYTES || (blocksWhileFull > 0 && ++blocksWhileFull > BLOCKS_WHILE_FULL)) {
             release();
         }
     }

@@ -104,9 +104,9 @@ final class Budget {
         return (int) Math.min(Integer.MAX_VALUE, memory.share(MemoryUse.FOLDS).limitBytes() / forEach);
     }
 
-    /** What each of so many founding workers may remember of texts. It is far from the scratch space that one has to give up. */
-    static long textBytesOfEach(int workers, MemoryAccount memory) {
-        return Math.min(MOST_TEXT_BYTES, memory.share(MemoryUse.FOLDS).limitBytes() / (2 + Math.max(2, workers)));
+    /** What a founding worker may remember of texts. The first does most, and all together leave half of the share to the forks. */
+    static long textBytesOf(int worker, MemoryAccount memory) {
+        return Math.min(MOST_TEXT_BYTES, memory.share(MemoryUse.FOLDS).limitBytes() / (4L << worker));
     }
 
     /** A fork's work has no limit, since it gets only its share of the CPU. */

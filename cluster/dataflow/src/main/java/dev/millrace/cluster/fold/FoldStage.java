@@ -160,12 +160,12 @@ public final class FoldStage {
         int wanted = workerCount == 1 && mayBeShadow() ? 2 : workerCount;
         if (workers.size() < wanted) {
             Consumer<MegaGraph> standingQueries = FoundingQueries.in(view);
-            long textBytes = Budget.textBytesOfEach(wanted, environment.memory());
             LongSupplier cpuNanos = environment.clock()::threadCpuNanos;
             practice.onChanges(workers.isEmpty() ? view.catalog().queries().size() : 0);
             while (workers.size() < wanted) {
                 FoldWorker worker =
                         new FoldWorker(environment.newCpuQueue(), ClusterView.PARTITIONS, cpuNanos, environment);
+                long textBytes = Budget.textBytesOf(workers.size(), environment.memory());
                 worker.change(standingQueries.andThen(graph -> graph.rememberTextsIn(textBytes)));
                 workers.add(worker);
             }

@@ -1,0 +1,46 @@
+# Where the mixes spend a cluster's cores
+
+**The problem.** `utility` and `services` were to hold 2M records a second on three nodes and 8 cores, and `varied` 1.5M. **None does.** This entry has the profiles, what was mended, and what is left.
+
+## The cores
+
+These are single runs with a calm of 20 s, on a 32-core EPYC VM that ran two clusters side by side. Each cell is the calm, and then the storm.
+
+| Cores | `utility`, 1M/s | `services`, 1M/s | `varied`, 600,000/s |
+|---|---|---|---|
+| Folding | 1.6; 3.5 | 2.9; 3.6 | 1.3; 1.7 |
+| Windows | 0.7; 0.8 | 0.4; 0.5 | 1.3; 1.3 |
+| Requests, batches, ticks and peers | 1.8; 1.5 | 1.5; 1.6 | 1.6; 1.9 |
+| Delivery | 0.4; 0.3 | 0.3; 0.3 | 0.7; 0.7 |
+| Compilers | 1.6; 0.5 | 1.4; 0.5 | 1.4; 0.4 |
+| Collector | 0.5; 0.6 | 0.5; 0.7 | 0.4; 0.3 |
+
+So under half of the cores are left for folding, and a record would have to cost under 1.8 µs. It costs 3 to 4 in a storm, and 7 to 14 in a calm. **The calm is the harder part.** Its rows come from every site, so its texts are new
+and its folds are not in the cache, and each small block still pays for some 550 templates. Its code is cold too. A cluster that falls behind there sends its producers' backlog as small requests, and is slow to recover.
+
+## What was changed
+
+Figures are one thread's CPU time for 40,000 queries, with old and new side by side on a VM whose load average was 50 to 90. One build against itself differed by 2%, and between runs by 15%.
+
+| Change | By itself |
+|---|---|
+| Memos of texts get room by the heap. In 16 MB, only eight expressions could be remembered, and five of `services` were worked out for every row. With it came patterns of up to 64 places in one word, and one pass for inner parts | The storm of `services`: 6,348 to 3,915 ns a record. The three were not timed apart. A profile gives the memos about three quarters of the gain |
+| A pool of texts for each column. 400,000 messages had pushed out 80,000 hosts | The calm of `services`: 9,264 to 6,903 ns |
+| Both, on other rows | `services` at seed 8: 5,620 to 3,847 ns. `web`: 603 to 564. `topics`: 742 to 766 |
+| `id::VARCHAR = '17'` compares the integer | It had been 130 of the 3,600 ns of `utility` |
+| A review that would move few folds keeps its sweep, and a query that came and went brings on no review | A later review of `varied`: 121 to 39 ms |
+| Queries that differ in a bound of `HAVING` share one sort of their window | 10,000 of them on 10,000 groups: 55,700 and 116,500 ns a record in the shards, to 119 and 365 |
+| A bound in `FILTER` is worked out first, as `230 * 0.9` | 1,000 on the same rows: 25,416 to 223 ns |
+| The warm-up's drill has 600 rules from all of the language, with NULLs | The first tick of `utility`: 246 to 138 ms, and of `varied`: 323 to 244. The first second: a fifth to a quarter less. It costs about 7 s more of compiling |
+| Workers learn a burst of queries in turn. Twelve graphs had each taken 3 to 4 s, all at once, and the first rows waited for the slowest | The first second of `services`: about 4,900 to 930 ms. That is one run of each, the first on a noisier host, and the second had the drill and the pools too |
+
+## What did not help
+
+- **Searching the trie for 128 places at once** (`experiments/lock-step-parts.patch`): 9,327 ns against 9,098. I took the search for cache misses. It is 60 dependent steps for a record, and their instructions are the cost.
+- **Room for texts in equal parts** for all workers filled three quarters of the folds' share, which would have slowed every fork. The first worker now has a quarter, and each later one half as much. A quarter is also where a node stops being a shadow.
+
+## What is left
+
+- The first block of a new index costs 120 to 250 ms even in compiled code: splitting leaves, reviewing checks, and trying plans for a sweep. No part is over a quarter. A cold node took 1.4 s over it.
+- The profile of `utility` is flat. A row has 40 keys, 25 routes, 9 leaves and 6 residuals, since each spelling of its site is a dimension, and measured time has an index of its own.
+- Windows have no rings. Alarms that share rows, a text in `FILTER`, and `INCREASE` under a `WHERE` on another column are still cliffs.
