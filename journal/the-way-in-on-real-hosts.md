@@ -11,3 +11,6 @@ The first runs showed each of three drivers' tunnels at a full core, and the slo
 That fleet showed the same few robbed hosts holding each second's slowest request for minutes. A third asks what keeping producers off them gains, with the rule switched on and off in turn on the same hosts.
 
 There, each move of the storm still had a request wait 100 to 220 ms for credit, and the load's first seconds waited on robbed hosts. A fourth asks whether a second node for each producer, and a first budget for races, end those.
+
+The waits for credit ended. On 48 machines the better half then holds the producers and also replicas, voters and subscribers, and is over half busy. The brief's 300 have room to keep those apart, but nodes that join the pool there are cold.
+So the last asks, on 300, whether avoiding robbed hosts still gains, again in turns, and where the time goes now.

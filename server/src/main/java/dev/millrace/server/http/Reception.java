@@ -78,7 +78,8 @@ final class Reception {
     }
 
     private CompletableFuture<Admitted> admit(Route route, Request request) {
-        Client client = new Client(address, prefersToWait(request.headers()));
+        Client client =
+                new Client(address, prefersToWait(request.headers()), RecordsEndpoint.followsAdvice(request.headers()));
         String secret = secretIn(request.headers());
         CompletableFuture<Session> admission = bringsRecords(route)
                 ? site.gate().admitProducer(secret)

@@ -204,6 +204,7 @@ public final class Entrance {
                     : null;
             if (producer != null) {
                 producer.hearTag(leg.tag());
+                producer.hearOf(request.client());
             }
             isStriped = producer != null
                     && number != null

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.routing;
 
+import dev.millrace.cluster.admission.Client;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.FadingSum;
 import dev.millrace.cluster.runtime.MemoryAccount;
@@ -164,6 +165,13 @@ final class Producers {
         /** Its client has chosen this node for the request, as one of several. */
         boolean isStriped(long sequence) {
             return sequence <= stripedThrough;
+        }
+
+        /** Before its first reply, or its first requests would be passed on. */
+        void hearOf(Client client) {
+            if (client.followsAdvice() && !follows) {
+                follows = true;
+            }
         }
 
         boolean follows() {
