@@ -26,6 +26,7 @@ import java.util.stream.Stream;
 /**
  * The whole engine on one thread: decode, match, fold, merge and windows, with ten queries created and ten dropped each
  * second. The arguments name workloads, or folders of exported ones; with none, all run. {@code -Dpartials=6} splits each epoch as six folding threads would, and {@code -Dbatch} sets the rows of a batch.
+ * {@code -Dburst=10000} holds so many queries back, and times their coming after the rest.
  * The command and the figures are in docs/engine-performance.md.
  */
 public final class EngineBenchmark {
@@ -38,6 +39,8 @@ public final class EngineBenchmark {
     private static final int MEASURED_SECONDS = Integer.getInteger("seconds", 20);
     private static final int PARTIALS = Integer.getInteger("partials", 1);
     private static final long FOLD_BYTES = Long.getLong("foldBytes", FoldLimits.NONE.bytes());
+    private static final int BURST = Integer.getInteger("burst", 0);
+    private static final int BURST_IN_A_TICK = 200;
     private static final long START = 1_800_000_000_000L;
 
     private final Workload workload;
@@ -119,6 +122,8 @@ public final class EngineBenchmark {
     }
 
     private void run() {
+        List<RegisteredQuery> held = List.copyOf(queries.subList(queries.size() - BURST, queries.size()));
+        queries.subList(queries.size() - BURST, queries.size()).clear();
         graphs.forEach(graph -> graph.limitTo(new FoldLimits(FOLD_BYTES, false, 0, FoldLimits.UNTIMED, () -> false)));
         LiveHeap.bytes();
         long heapBefore = LiveHeap.bytes();
@@ -130,6 +135,10 @@ public final class EngineBenchmark {
         queries.forEach(query -> shardOf(query).add(query));
         runFor(WARMUP_SECONDS);
         LongSummaryStatistics seconds = measure();
+        if (!held.isEmpty()) {
+            timeBurst(held);
+            return;
+        }
         double records = (double) workload.recordsPerSecond() * MEASURED_SECONDS;
         double nanos = seconds.getSum() / records;
 
@@ -175,8 +184,44 @@ public final class EngineBenchmark {
         return seconds;
     }
 
+    private void timeBurst(List<RegisteredQuery> held) {
+        long usualFold = costs.fold / (MEASURED_SECONDS * 1000L / TICK_MS);
+        long graphNanos = 0;
+        long shardNanos = 0;
+        long worstFold = 0;
+        for (int from = 0; from < held.size() + 100 * BURST_IN_A_TICK; from += BURST_IN_A_TICK) {
+            int first = queries.size();
+            held.stream().skip(from).limit(BURST_IN_A_TICK).forEach(this::registerAgain);
+            long started = cpuNanos();
+            queries.subList(first, queries.size()).forEach(graphs.get(0)::add);
+            long learnt = cpuNanos();
+            queries.subList(first, queries.size()).forEach(query -> shardOf(query).add(query));
+            graphNanos += learnt - started;
+            shardNanos += cpuNanos() - learnt;
+            long foldBefore = costs.fold;
+            runForMs(TICK_MS);
+            worstFold = Math.max(worstFold, costs.fold - foldBefore);
+        }
+        System.out.printf(
+                "%-16s a query costs a graph %.1f µs and a shard %.1f; a tick's fold took %.1f ms before, and then up to %.1f%n",
+                workload.name(),
+                graphNanos / 1e3 / held.size(),
+                shardNanos / 1e3 / held.size(),
+                usualFold / 1e6,
+                worstFold / 1e6);
+    }
+
+    private RegisteredQuery registerAgain(RegisteredQuery old) {
+        queries.add(new RegisteredQuery(queries.size(), 0, old.lane(), old.partition(), now, old.encodedPlan()));
+        return queries.get(queries.size() - 1);
+    }
+
     private void runFor(int seconds) {
-        for (long end = now + 1000L * seconds; now < end; ) {
+        runForMs(1000L * seconds);
+    }
+
+    private void runForMs(long ms) {
+        for (long end = now + ms; now < end; ) {
             if (now % 100 == 40 && workload.queries() >= 100) {
                 replaceOneQuery();
             }
@@ -210,9 +255,7 @@ public final class EngineBenchmark {
         RegisteredQuery old = queries.get(churned++);
         graphs.forEach(graph -> graph.end(old.id(), now));
         shardOf(old).end(old.id(), now);
-        RegisteredQuery query =
-                new RegisteredQuery(queries.size(), 0, old.lane(), old.partition(), now, old.encodedPlan());
-        queries.add(query);
+        RegisteredQuery query = registerAgain(old);
         graphs.forEach(graph -> graph.add(query));
         shardOf(query).add(query);
     }
