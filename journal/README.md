@@ -68,6 +68,7 @@ Each file records one design decision: the problem, what was tried and measured,
 - [kafka-notices](kafka-notices.md): `kafka out`: notices go to the topic of losses, once
 - [kafka-order-and-losses](kafka-order-and-losses.md): Kafka: merge the partitions by stamp, and stop on every loss
 - [large-clusters](large-clusters.md): What grows with the number of nodes
+- [learning-pace](learning-pace.md): Pacing new queries by what they cost to learn
 - [leases](leases.md): Giving windows under a lease
 - [live-changes](live-changes.md): Changing and showing live definitions
 - [log-group-commit](log-group-commit.md): How long a request waits for its batch

@@ -32,6 +32,7 @@ import dev.millrace.cluster.routing.LocalEntry;
 import dev.millrace.cluster.routing.OwnBatches;
 import dev.millrace.cluster.routing.Routers;
 import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.LearningCost;
 import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.runtime.RollCall;
@@ -97,7 +98,8 @@ final class Parts {
         SequencerState state = new SequencerState();
         control = new Controllers(
                 environment.clock(), messenger, state, options.shardBudget(), options.dealsEverything());
-        sequencer = new Sequencer(environment, state, control);
+        LearningCost learning = new LearningCost(environment.clock());
+        sequencer = new Sequencer(environment, state, control, learning);
         ticks = new TickLink(environment, messenger, sequencer, options.join());
         ticks.addListener(new LevelWatch(environment, messenger, ticks.view()));
         ticks.addListener(new Starvation(environment, messenger, ticks.view()));
@@ -115,7 +117,7 @@ final class Parts {
         RollCall rollCall = new RollCall(messenger, environment.clock());
         Collector collector = new Collector(environment, messenger, ticks, rollCall);
         Outbox outbox = new Outbox(environment, mail, dealing);
-        FoldStage folds = new FoldStage(environment, ticks, tables, messenger.headway(), outbox::sendLive);
+        FoldStage folds = new FoldStage(environment, ticks, tables, messenger.headway(), learning, outbox::sendLive);
         ownBatches = new OwnBatches(environment.clock(), ticks, log.batches(), folds);
         RequestMemory requests = new RequestMemory(environment.memory().share(MemoryUse.INGEST));
         admission =

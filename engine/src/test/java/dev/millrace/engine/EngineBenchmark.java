@@ -189,26 +189,30 @@ public final class EngineBenchmark {
         long graphNanos = 0;
         long shardNanos = 0;
         long worstFold = 0;
+        long moreFold = 0;
         for (int from = 0; from < held.size() + 100 * BURST_IN_A_TICK; from += BURST_IN_A_TICK) {
             int first = queries.size();
             held.stream().skip(from).limit(BURST_IN_A_TICK).forEach(this::registerAgain);
             long started = cpuNanos();
             queries.subList(first, queries.size()).forEach(graphs.get(0)::add);
             long learnt = cpuNanos();
-            queries.subList(first, queries.size()).forEach(query -> shardOf(query).add(query));
+            queries.subList(first, queries.size())
+                    .forEach(query -> shardOf(query).add(query));
             graphNanos += learnt - started;
             shardNanos += cpuNanos() - learnt;
             long foldBefore = costs.fold;
             runForMs(TICK_MS);
             worstFold = Math.max(worstFold, costs.fold - foldBefore);
+            moreFold += costs.fold - foldBefore - usualFold;
         }
         System.out.printf(
-                "%-16s a query costs a graph %.1f µs and a shard %.1f; a tick's fold took %.1f ms before, and then up to %.1f%n",
+                "%-16s a query costs a graph %.1f µs and a shard %.1f; a tick's fold took %.1f ms before, and then up to %.1f; folding took %d ms more in all%n",
                 workload.name(),
                 graphNanos / 1e3 / held.size(),
                 shardNanos / 1e3 / held.size(),
                 usualFold / 1e6,
-                worstFold / 1e6);
+                worstFold / 1e6,
+                moreFold / 1_000_000);
     }
 
     private RegisteredQuery registerAgain(RegisteredQuery old) {

@@ -150,8 +150,9 @@ final class BulkWorkTest {
 
     @Test
     void instalmentsGiveWayToRecordsAndAShortRequestWaitsThemOut() {
+        String ids = IntStream.range(0, 1500).mapToObj(String::valueOf).collect(Collectors.joining(","));
         CompletableFuture<List<StatementResult>> reply =
-                scene.node(0).sql(repeat("CREATE QUERY p%d AS SELECT id FROM s WHERE id = 0", 8000), null);
+                scene.node(0).sql(repeat("CREATE QUERY p%d AS SELECT id FROM s WHERE id IN (" + ids + ")", 400), null);
         Catalog catalog = ((Node) scene.node(0)).view().catalog();
         scene.world.runUntil(() -> catalog.liveQueryCount() > 1, 5000);
         CompletableFuture<List<StatementResult>> behind =
@@ -163,8 +164,28 @@ final class BulkWorkTest {
             scene.world.runFor(3);
         }
 
-        assertThat(scene.await(reply)).hasSize(8000);
+        assertThat(scene.await(reply)).hasSize(400);
         assertThat(scene.await(behind).get(0).startsAt()).isGreaterThan(beganMs + Ticks.SUBMIT_WITHIN_MS);
+    }
+
+    /** Nobody can subscribe before the reply. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 250, 500, 750})
+    void cheapQueriesBesideRecordsAllStartBetweenTwoWholeSecondsAndSoonBeforeTheReply(int phaseMs) {
+        scene.world.runFor(phaseMs);
+        CompletableFuture<List<StatementResult>> reply =
+                scene.node(0).sql(repeat("CREATE QUERY p%d AS SELECT id FROM s WHERE id = 0", 5000), null);
+
+        while (!reply.isDone()) {
+            var unused = scene.ingest(0, 1, 1);
+            scene.world.runFor(3);
+        }
+
+        List<StatementResult> results = scene.await(reply);
+        long firstStart = Objects.requireNonNull(results.get(0).startsAt());
+        assertThat(scene.world.wallMs() - firstStart).isLessThan(400);
+        assertThat(firstStart % 1000).isBetween(150L, 450L);
+        assertThat(results.stream().map(StatementResult::startsAt).distinct()).hasSizeGreaterThan(7);
     }
 
     @Test

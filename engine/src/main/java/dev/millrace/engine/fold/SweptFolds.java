@@ -27,6 +27,11 @@ final class SweptFolds {
     /** A review is due once one in so many plans has come or gone, or the rows have grown so many times. */
     private static final int PLANS_FOR_A_CHANGE = 128;
 
+    /** So many between two blocks are a burst, which is over once it has paused for so long. */
+    private static final int FEWEST_IN_A_BURST = 16;
+
+    private static final long BURST_PAUSE_MS = 500;
+
     private static final int ROW_GROWTH = 8;
     private static final long MOST_ROWS_BETWEEN_REVIEWS = 1 << 25;
 
@@ -48,6 +53,8 @@ final class SweptFolds {
     private @Nullable KeptRows sample;
     private int mixedCount;
     private int changes;
+    private int changesSeen;
+    private long burstEndsAt = Long.MIN_VALUE;
     private long rows;
     private long reviewAtRows;
 
@@ -132,7 +139,8 @@ final class SweptFolds {
     /** Comes before the index has matched the block. */
     void onBlock(RowBlock block, boolean foldsMayMove) {
         rows += block.count;
-        boolean isDue = (sweep != null || mixedCount >= work.sweeps.rules.fewestFolds())
+        boolean isDue = !isInBurst(block.acceptedAt)
+                && (sweep != null || mixedCount >= work.sweeps.rules.fewestFolds())
                 && (changes > plans.size() / PLANS_FOR_A_CHANGE || rows >= reviewAtRows);
         if (isDue || sample != null) {
             addToSample(block);
@@ -170,6 +178,18 @@ final class SweptFolds {
 
     void forEachSwept(Consumer<SweepPlan> action) {
         plans.stream().filter(plan -> plan.lead != null).forEach(action);
+    }
+
+    /**
+     * Whether plans are coming or going so fast that a review would soon be due again. Each takes time by the number of all plans, so one
+     * waits for the end of a burst, unless half of them are new.
+     */
+    private boolean isInBurst(long time) {
+        if (changes - changesSeen >= FEWEST_IN_A_BURST) {
+            burstEndsAt = time + BURST_PAUSE_MS;
+        }
+        changesSeen = changes;
+        return time < burstEndsAt && changes <= plans.size() / 2;
     }
 
     private void addToSample(RowBlock block) {

@@ -1,6 +1,7 @@
 package dev.millrace.cluster.fold;
 
 import dev.millrace.cluster.coverage.LanePartial;
+import dev.millrace.cluster.runtime.LearningCost;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.runtime.WorkQueue;
@@ -232,7 +233,8 @@ final class Family {
                 .map(query -> query.registration().inPartition(0))
                 .toList();
         Map<Edition, Long> editions = view.editionsOf(shards.get(0));
-        FoldWorker made = new FoldWorker(queue, 1, () -> 0, node.environment());
+        FoldWorker made = new FoldWorker(
+                queue, 1, () -> 0, new LearningCost(node.environment().clock()), node.environment());
         made.change(graph -> {
             graph.pauseWith(this::pause);
             editions.forEach(graph::changeRulesAt);

@@ -4,6 +4,7 @@ import dev.millrace.cluster.coverage.BatchRef;
 import dev.millrace.cluster.coverage.LanePartial;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Headway;
+import dev.millrace.cluster.runtime.LearningCost;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.ticks.TickLink;
@@ -49,6 +50,7 @@ public final class FoldStage {
     private final ClusterView view;
     private final TableSource tables;
     private final Headway headway;
+    private final LearningCost learning;
     private final Budget budget;
     private final FoldLine line;
     private final ShadowLine shadows;
@@ -67,10 +69,12 @@ public final class FoldStage {
             TickLink ticks,
             TableSource tables,
             Headway headway,
+            LearningCost learning,
             Consumer<LanePartial> output) {
         this.environment = environment;
         this.tables = tables;
         this.headway = headway;
+        this.learning = learning;
         view = ticks.view();
         FoldContext node = new FoldContext(environment, ticks, tables, headway);
         budget = Budget.ofFoundingShards(ticks, environment.clock(), environment.memory());
@@ -163,8 +167,8 @@ public final class FoldStage {
             LongSupplier cpuNanos = environment.clock()::threadCpuNanos;
             practice.onChanges(workers.isEmpty() ? view.catalog().queries().size() : 0);
             while (workers.size() < wanted) {
-                FoldWorker worker =
-                        new FoldWorker(environment.newCpuQueue(), ClusterView.PARTITIONS, cpuNanos, environment);
+                FoldWorker worker = new FoldWorker(
+                        environment.newCpuQueue(), ClusterView.PARTITIONS, cpuNanos, learning, environment);
                 long textBytes = Budget.textBytesOf(workers.size(), environment.memory());
                 worker.change(standingQueries.andThen(graph -> graph.rememberTextsIn(textBytes)));
                 workers.add(worker);

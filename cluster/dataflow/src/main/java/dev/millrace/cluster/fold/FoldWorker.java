@@ -2,6 +2,7 @@ package dev.millrace.cluster.fold;
 
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.LargeArrays;
+import dev.millrace.cluster.runtime.LearningCost;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.runtime.WorkQueue;
@@ -39,6 +40,7 @@ final class FoldWorker {
     private final WorkQueue queue;
     private final Workbench bench;
     private final Backlog backlog = new Backlog();
+    private final LearningCost learning;
     private final LongSupplier cpuNanos;
     private final MemoryAccount.Share.Holding holding;
 
@@ -55,7 +57,8 @@ final class FoldWorker {
     private int overflowsKnown;
     private boolean retired;
 
-    FoldWorker(WorkQueue queue, int partitions, LongSupplier cpuNanos, Environment environment) {
+    FoldWorker(WorkQueue queue, int partitions, LongSupplier cpuNanos, LearningCost learning, Environment environment) {
+        this.learning = learning;
         MemoryAccount memory = environment.memory();
         this.queue = queue;
         this.cpuNanos = cpuNanos;
@@ -165,7 +168,8 @@ final class FoldWorker {
 
     private void apply(List<Consumer<MegaGraph>> changes) {
         if (!changes.isEmpty()) {
-            queue.post(() -> changes.forEach(change -> change.accept(bench.graph)));
+            queue.post(
+                    () -> learning.time(changes.size(), () -> changes.forEach(change -> change.accept(bench.graph))));
         }
     }
 

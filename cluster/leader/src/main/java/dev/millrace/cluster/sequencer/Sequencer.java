@@ -3,6 +3,7 @@ package dev.millrace.cluster.sequencer;
 import dev.millrace.cluster.consensus.Consensus;
 import dev.millrace.cluster.consensus.ReplicatedState;
 import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.LearningCost;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
@@ -23,6 +24,7 @@ import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.cluster.view.Tick;
+import dev.millrace.engine.time.Edition;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.records.wire.MalformedBytesException;
@@ -67,6 +69,7 @@ public final class Sequencer implements Root {
     private final Environment environment;
     private final SequencerState state;
     private final Control control;
+    private final LearningCost learning;
     private final AgreedClock agreedClock;
     private final Timekeeper timekeeper;
     private BiConsumer<Integer, Runnable> ifAllSpeak = (level, then) -> then.run();
@@ -93,7 +96,8 @@ public final class Sequencer implements Root {
     private Loop.Timer nextTurn = () -> {};
     private long nextTurnAtMs = Long.MAX_VALUE;
 
-    public Sequencer(Environment environment, SequencerState state, Control control) {
+    public Sequencer(Environment environment, SequencerState state, Control control, LearningCost learning) {
+        this.learning = learning;
         this.environment = environment;
         this.control = control;
         this.state = state;
@@ -350,6 +354,9 @@ public final class Sequencer implements Root {
         MemoryAccount.Share catalog = environment.memory().share(MemoryUse.CATALOG);
         due.replaceAll((name, envelope) -> tableLoads.judge(envelope, time));
         state.vet(catalog::limitBytes).ifPresent(decisions::add);
+        if (state.hasLongRequest() && state.view().follows(Edition.NINTH)) {
+            decisions.add(new Decision.Learning(learning.nanosEach()));
+        }
         if (state.hasLongRequest()
                 || due.values().stream()
                         .anyMatch(envelope -> envelope.submission() instanceof Submission.Definitions)) {

@@ -22,6 +22,7 @@ import dev.millrace.cluster.sequencer.statements.Cascade;
 import dev.millrace.cluster.sequencer.statements.CatalogRoom;
 import dev.millrace.cluster.sequencer.statements.DropList;
 import dev.millrace.cluster.sequencer.statements.Gathering;
+import dev.millrace.cluster.sequencer.statements.InstalmentPace;
 import dev.millrace.cluster.sequencer.statements.Instalments;
 import dev.millrace.cluster.sequencer.statements.Mentions;
 import dev.millrace.cluster.sequencer.statements.MixedList;
@@ -282,7 +283,7 @@ public final class SequencerState {
         registry.watermarks().move(lastTime, time, this::make);
         derived.move(changes, lastTime);
         carryOut(others, inInstalments, proposal.decisions(), receipts);
-        applyAnInstalment(!batches.isEmpty() && view.follows(Edition.SEVENTH), receipts);
+        applyInstalments(!batches.isEmpty() && view.follows(Edition.SEVENTH), proposal.decisions(), receipts);
         gathering.age(time, instalments.areUnderWay());
         Lookalikes.splitOff(changes, view, this::split);
         lossRule.nameLostEnd(proposal);
@@ -404,10 +405,13 @@ public final class SequencerState {
         }
     }
 
-    private void applyAnInstalment(boolean isBesideRecords, List<Tick.Receipt> receipts) {
+    private void applyInstalments(boolean isBesideRecords, List<Decision> decided, List<Tick.Receipt> receipts) {
+        long learningNanos = InstalmentPace.UNKNOWN;
+        for (Decision decision : decided) {
+            learningNanos = decision instanceof Decision.Learning learning ? learning.nanosEach() : learningNanos;
+        }
         instalments.goOn(
-                view.time(),
-                isBesideRecords,
+                new InstalmentPace(view.time(), isBesideRecords, learningNanos),
                 view.catalog(),
                 (request, statements) -> define(request, statements, true),
                 (envelope, outcome) -> receipts.add(
@@ -645,6 +649,7 @@ public final class SequencerState {
             }
         });
         cases.on(Decision.Landing.class, holdRule::apply);
+        cases.on(Decision.Learning.class, alreadyHeeded -> {});
         cases.on(Decision.TrimProducers.class, trim -> producers.trimTo(trim.bytes()));
         cases.on(Decision.Room.class, room -> producers.longReplies().trimTo(room.repliesBytes()));
         cases.on(

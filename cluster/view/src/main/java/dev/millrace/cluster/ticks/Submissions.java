@@ -2,6 +2,7 @@ package dev.millrace.cluster.ticks;
 
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.view.Change;
+import dev.millrace.cluster.view.Charges;
 import dev.millrace.cluster.view.Definition;
 import dev.millrace.cluster.view.Outcome;
 import dev.millrace.cluster.view.Submission;
@@ -154,10 +155,16 @@ final class Submissions {
     }
 
     private static boolean hasAnInstalment(Tick tick) {
-        return tick.changes().size() >= LEAST_CHANGES_IN_AN_INSTALMENT
-                && tick.changes().stream()
-                        .anyMatch(change ->
-                                change instanceof Change.QueryDropped || change instanceof Change.QueryCreated);
+        boolean changesQueries = false;
+        long planBytes = 0;
+        for (Change change : tick.changes()) {
+            changesQueries |= change instanceof Change.QueryDropped || change instanceof Change.QueryCreated;
+            if (change instanceof Change.QueryCreated created) {
+                planBytes += Charges.ofPlan(created.query().registration().encodedPlan());
+            }
+        }
+        return planBytes >= Charges.SMALLEST_INSTALMENT_BYTES
+                || (changesQueries && tick.changes().size() >= LEAST_CHANGES_IN_AN_INSTALMENT);
     }
 
     private void resend(Predicate<Pending> isDue) {

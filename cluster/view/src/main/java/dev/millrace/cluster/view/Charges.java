@@ -11,6 +11,9 @@ import java.util.List;
  * only with an edition.
  */
 public final class Charges {
+    /** What the plans in one instalment of a long request come to at least, unless it is the last. */
+    public static final long SMALLEST_INSTALMENT_BYTES = 300_000;
+
     /** A query has entries in the sequencer, a graph and a shard. This also covers the text and names of an ordinary one. */
     private static final long QUERY_BYTES = 2000;
 

@@ -41,7 +41,8 @@ public sealed interface Decision
                 Decision.KeepingUp,
                 Decision.GiveUpSources,
                 Decision.RowsAllowed,
-                Decision.Landing {
+                Decision.Landing,
+                Decision.Learning {
     /** Only release 0.1.0 admitted a {@code reservist}. */
     record Admit(String address, String rack, long startId, boolean reservist) implements Decision {}
 
@@ -143,6 +144,9 @@ public sealed interface Decision
      * logs of earlier releases, there is no limit.
      */
     record Room(long catalogBytes, long repliesBytes) implements Decision {}
+
+    /** From the ninth edition. The CPU time that a graph takes to learn of a query, by which this tick paces a long request. */
+    record Learning(long nanosEach) implements Decision {}
 
     /** The remembered numbers have outgrown what the leader's heap has for them, and are cut down to this. */
     record TrimProducers(long bytes) implements Decision {}

@@ -26,23 +26,15 @@ public final class Instalments {
     /** As {@link Charges.ofPlan} counts: some 500 short queries. */
     static final long INSTALMENT_BYTES = 1_500_000;
 
-    /** Learning them at full pace takes several cores. So they are smaller, if the request still needs no more than so many. */
-    private static final long SMALLEST_BYTES = INSTALMENT_BYTES / 5;
-
+    /** They are smaller, so that they can be paced finely, if the request still needs no more than so many. */
     private static final int USUAL_COUNT = 100;
-    private static final long GAP_MS = 20;
-
-    /** While every tick has records, the nodes' cores and the collector's pauses are needed for those. */
-    private static final long GAP_BESIDE_RECORDS_MS = 80;
-
-    /** A longer request goes on at full pace after so many statements, or its client would give up. */
-    private static final int MOST_SLOWED = 50_000;
 
     /**
      * A request that is partly applied.
      *
      * @param streamKeys of the streams and tables that it names
      * @param plan the queries that a cascade drops ahead, or a {@link MixedList#plan}
+     * @param appliedAt when the latest instalment was applied, or, if they are paced by cost, when the nodes should have learnt it
      */
     public record Saved(
             Envelope envelope,
@@ -72,7 +64,8 @@ public final class Instalments {
                 || !statements.stream().allMatch(statement -> streamKeyOf(statement) != null)) {
             return statements;
         }
-        long bytesEach = Math.min(INSTALMENT_BYTES, Math.max(SMALLEST_BYTES, allBytes / USUAL_COUNT));
+        long bytesEach =
+                Math.min(INSTALMENT_BYTES, Math.max(Charges.SMALLEST_INSTALMENT_BYTES, allBytes / USUAL_COUNT));
         List<Definition> instalments = new ArrayList<>();
         long bytes = 0;
         // A guard stays with its statement.
@@ -176,23 +169,37 @@ public final class Instalments {
         plan = checkedPlan;
     }
 
-    /** Applies the next one if it is due, and after the last gives the request's outcome. */
+    /** Applies those that are due, and after the last gives the request's outcome. */
     public void goOn(
-            long time,
-            boolean isBesideRecords,
+            InstalmentPace pace,
             Catalog catalog,
             BiFunction<Submission.Definitions, List<Definition>, Outcome> apply,
             BiConsumer<Envelope, Outcome> done) {
-        boolean givesWay = isBesideRecords && Math.max(applied, results.size()) < MOST_SLOWED;
-        if (envelope == null || time < appliedAt + (givesWay ? GAP_BESIDE_RECORDS_MS : GAP_MS)) {
+        if (envelope == null) {
             return;
         }
-        appliedAt = time;
         Submission.Definitions request = (Submission.Definitions) envelope.submission();
         Function<List<Definition>, Outcome> define = statements -> apply.apply(request, statements);
-        Outcome outcome = isMixed
-                ? applyPlanned(request, define)
-                : areDrops || areIn(request) ? applySome(request, define) : dropSome(request, catalog, define);
+        Outcome outcome = null;
+        if (pace.isByCost() && !isMixed && !areDrops && areIn(request)) {
+            while (outcome == null && pace.letsCreate(appliedAt, applied == 0)) {
+                int before = results.size();
+                int bytes = ((Definition.OfInstalment) request.statements().get(applied))
+                        .encoded()
+                        .length();
+                outcome = applySome(request, define);
+                appliedAt = pace.learntBy(
+                        appliedAt,
+                        results.size() - before,
+                        bytes,
+                        request.statements().size());
+            }
+        } else if (pace.hasGapSince(appliedAt, Math.max(applied, results.size()))) {
+            appliedAt = pace.time();
+            outcome = isMixed
+                    ? applyPlanned(request, define)
+                    : areDrops || areIn(request) ? applySome(request, define) : dropSome(request, catalog, define);
+        }
         if (outcome != null) {
             done.accept(envelope, outcome);
             restore(List.of());

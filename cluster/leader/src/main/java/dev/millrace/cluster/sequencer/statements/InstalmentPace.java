@@ -1,0 +1,67 @@
+package dev.millrace.cluster.sequencer.statements;
+
+import dev.millrace.cluster.runtime.LearningCost;
+import dev.millrace.engine.Lane;
+
+/**
+ * How much of a long request one tick may apply. A batch waits until its worker has learnt every earlier query of its stream, and nobody
+ * can subscribe to a new query before the reply. So new queries come as fast as a share of one worker's time can learn them. Other
+ * requests go at a fixed pace, and so do those of earlier editions.
+ *
+ * @param learningNanos what a graph takes to learn of a query, if the leader has said
+ */
+public record InstalmentPace(long time, boolean isBesideRecords, long learningNanos) {
+    public static final long UNKNOWN = -1;
+
+    private static final long GAP_MS = 20;
+
+    /** While every tick has records, the nodes' cores and the collector's pauses are needed for those. */
+    private static final long GAP_BESIDE_RECORDS_MS = 80;
+
+    /** A longer request goes on at full pace after so many statements, or its client would give up. */
+    private static final int MOST_SLOWED = 50_000;
+
+    /** For the same reason, no cost makes a request take longer. */
+    private static final long LONGEST_MS = 30_000;
+
+    /** Beside records, a worker learns for one part of its time in so many. */
+    private static final int PARTS_BESIDE_RECORDS = 4;
+
+    /** Each node's loop takes about half of this for a query. */
+    private static final long LEAST_NANOS_EACH = 40_000;
+
+    /** Of long statements, the loops take no more. */
+    private static final int BYTES_A_MS = 16 << 10;
+
+    /** For so long after a whole second, most windows are on their way. */
+    private static final long CLOSING_MS = 150;
+
+    /** A request that begins by this point of a second can be over, and subscribed to, before most of its queries' first windows end. */
+    private static final long LATEST_BEGINNING_MS = 450;
+
+    boolean isByCost() {
+        return learningNanos != UNKNOWN;
+    }
+
+    boolean hasGapSince(long appliedAt, int statementsApplied) {
+        return time
+                >= appliedAt + (isBesideRecords && statementsApplied < MOST_SLOWED ? GAP_BESIDE_RECORDS_MS : GAP_MS);
+    }
+
+    /** Whether another instalment of new queries may go, if those so far are {@link #learntBy} then. */
+    boolean letsCreate(long learntBy, boolean isFirst) {
+        long intoSecondMs = time - Lane.WHOLE_SECONDS.epochStart(time);
+        boolean isLull = intoSecondMs >= CLOSING_MS && (!isFirst || intoSecondMs <= LATEST_BEGINNING_MS);
+        return learntBy < time && (isLull || !isBesideRecords);
+    }
+
+    /** The time after one more of so many instalments. Little is saved up by waiting. */
+    long learntBy(long before, int statements, int bytes, int instalments) {
+        long nanosEach = Math.max(LEAST_NANOS_EACH, learningNanos * (isBesideRecords ? PARTS_BESIDE_RECORDS : 1));
+        long ms = statements < LearningCost.FEWEST_CHANGES && isBesideRecords
+                ? GAP_BESIDE_RECORDS_MS
+                : (statements * nanosEach + 999_999) / 1_000_000;
+        return Math.max(before, time - GAP_MS)
+                + Math.max(1 + bytes / BYTES_A_MS, Math.min(ms, LONGEST_MS / instalments));
+    }
+}
