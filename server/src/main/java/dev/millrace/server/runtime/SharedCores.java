@@ -45,11 +45,12 @@ final class SharedCores {
         atLastBusy = atLastStolen = read();
     }
 
-    /** Since the last call. Time that the host took counts as idle. */
+    /** Of the time that the host has given them since the last call. What it took could not have been used. */
     synchronized double busyShare() {
         Times before = atLastBusy;
         atLastBusy = areShared ? read() : before;
-        return atLastBusy.shareSince(before, Times::used);
+        double given = 1 - atLastBusy.shareSince(before, Times::stolen);
+        return given > 0 ? atLastBusy.shareSince(before, Times::used) / given : 0;
     }
 
     /** What the host has taken since the last call. */

@@ -10,7 +10,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 class SharedCoresTest {
     @Test
-    void countsOnlyUsedTimeOfAllowedCoresAndOnlyIfTheyAreShared(@TempDir Path proc) throws IOException {
+    void countsTheUsedShareOfWhatTheHostGaveTheAllowedCoresAndOnlyIfTheyAreShared(@TempDir Path proc)
+            throws IOException {
         Files.createDirectory(proc.resolve("self"));
         Files.writeString(proc.resolve("self/status"), "Name:\tjava\nCpus_allowed:\t00000000,00000006\n");
         writeStat(proc, "5 0 0 5 0 0 0 0", "5 0 0 5 0 0 0 0", "5 0 0 5 0 0 0 0");
@@ -19,7 +20,7 @@ class SharedCoresTest {
 
         writeStat(proc, "105 0 0 5 0 0 0 0", "55 20 20 5 0 0 10 0", "5 0 0 25 10 0 0 70");
 
-        assertThat(sharing.busyShare()).isEqualTo(0.5);
+        assertThat(sharing.busyShare()).isEqualTo(0.5 / (1 - 0.35));
         assertThat(alone.busyShare()).isZero();
         assertThat(alone.stolenShare()).isEqualTo(0.35);
         assertThat(alone.stolenShare()).isZero();

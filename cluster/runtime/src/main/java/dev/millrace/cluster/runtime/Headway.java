@@ -2,7 +2,7 @@ package dev.millrace.cluster.runtime;
 
 /**
  * Whether this node's cores could take more work. Only time that was used counts against them, so a node whose host stood still, or lent its
- * cores to other guests, is late and yet has CPU to spare. Work that is done only to save time, such as a race, asks here first.
+ * cores to other guests, is late and yet has CPU to spare. Shared cores are full once they use all that the host leaves them. Work that is done only to save time, such as a race, asks here first.
  *
  * <p>It looks only when it is asked, and has no timer. Safe from any thread.
  */
