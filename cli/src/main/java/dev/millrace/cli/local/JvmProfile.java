@@ -58,6 +58,7 @@ record JvmProfile(List<String> flags, Map<String, String> environment, long leas
     static List<String> alone(int cores, long heapBytes, long freeBytes, List<String> userFlags) {
         List<String> flags = new ArrayList<>(List.of("-XX:MaxRAMPercentage=50"));
         flags.addAll(server((double) heapBytes));
+        flags.addAll(JvmFiles.forDirtyCards(cores));
         // A heap that grows touches its new pages inside the collector's pauses. So it starts large, if memory is
         // plentiful.
         long startMib = Math.min(4 * START_MIB_A_CORE, Math.min(heapBytes / 3, freeBytes / 6) / MIB);
@@ -188,6 +189,7 @@ record JvmProfile(List<String> flags, Map<String, String> environment, long leas
         long startMib = Math.min(heapBytes / MIB, START_MIB_A_CORE * Math.min(Math.max(share, 2), 4));
         List<String> flags = server(sizeOf("(?:-Xmx|-XX:MaxHeapSize=)", userFlags));
         flags.add("-XX:ActiveProcessorCount=" + share);
+        flags.addAll(JvmFiles.forDirtyCards(share));
         flags.addAll(startingAt(startMib, youngMib(startMib, share)));
         flags.add("-Xmx" + heapBytes / MIB + "m");
         String archive = System.getProperty(ARCHIVE_PROPERTY);
