@@ -122,7 +122,8 @@ final class Definer {
         fleet.call("sql", host, node -> node.sql(sql, number), onReply, error -> {
             if (mayBeGone && error != null && error.code() == ErrorCode.PAST_RETENTION) {
                 onReply.accept(List.of());
-            } else {
+            } else if (error == null || error.code() != ErrorCode.SEQUENCE_TOO_OLD || replies.isEmpty()) {
+                // A slow copy of a request that has been answered may find its number forgotten.
                 history.noteFailure(
                         host.address(),
                         new History.Asked.Sql(sql, number != null),
