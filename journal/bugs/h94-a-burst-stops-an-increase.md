@@ -21,6 +21,9 @@ The bound is never under twice the stream's usual second, so a steady stream is 
 It answers the objection to pacing by the plan with evidence that the leader has anyway: a founding shard sheds a query long before its step could stop it, so a second that passed there allows eight times as many rows.
 A stream may also always send twice its data's own pace. The first design asked whether the watermark kept to the clock instead. A refusal holds the watermark, so a steady stream could then have been refused for good.
 
+Its first tests passed without it, since their requests were too small to outrun a step. With larger ones, two failed with it too. It gave way to `BacklogPace` at the first report, and that took a replay which was
+being held back for live data, and allowed it twice as much again. It now gives way only to a measured bound, and only once it has held nothing back for 3 s.
+
 To work a step in parts would need no refusals, and was the first plan. But an epoch's partials are combined across batches and say nothing of their order, so a fork would have to fold the log again for each span of stamps, or keep waiting panes on disk.
 Neither was built. So one request that is too large by itself still stops such a query, and so can a file in a new leader's first 3 s.
 

@@ -53,7 +53,7 @@ def postgres_reads(site):
         for _ in range(20):
             target.supply("s", b"n\n" + b"".join(b"%d\n" % n for n in range(50_000)), api.CSV)
         psql = ["psql", "-XAt", "-v", "VERBOSITY=verbose", "-h", "127.0.0.1", "-p", urlsplit(target.url()).port]
-        slow = "SELECT COUNT(*) FROM q WHERE " + " OR ".join(f"CAST(n AS VARCHAR) ~ '[0-9]*x{n}'" for n in range(300))
+        slow = "SELECT COUNT(*) FROM q WHERE " + " OR ".join(f"CAST(n AS VARCHAR) ~ '[0-9]*x{n}'" for n in range(1200))
         yield exits(execute(*psql, "-c", "SET statement_timeout = 300", "-c", slow), 1, "57014")
         with beside(*psql, "-c", slow) as reading:
             time.sleep(2)

@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** A file of history is the first input of a query that cannot be split by key, and is sent as fast as it is taken. */
 final class SlowStartTest {
-    private static final int ROWS_IN_A_REQUEST = 1000;
+    private static final int ROWS_IN_A_REQUEST = 6000;
     private static final long DAY_MS = 86_400_000;
     private static final String WINDOWS = " FROM TUMBLE(s, ts, INTERVAL '1' SECOND) ";
     private static final String INCREASE =
@@ -40,11 +40,11 @@ final class SlowStartTest {
         int seconds = 150_000 / meters;
         long first = (desk.now() - daysOld * DAY_MS) / 1000 * 1000 - 1000L * seconds;
 
-        send(desk.fleet.hosts().get(0), 150, meters, row -> first + row / meters * 1000L);
+        send(desk.fleet.hosts().get(0), 25, meters, row -> first + row / meters * 1000L);
         desk.world.runFor(60_000);
 
         assertThat(desk.status().stoppedQueries()).isEmpty();
-        assertThat(taken).isEqualTo(150);
+        assertThat(taken).isEqualTo(25);
         assertThat(Desk.only(ResultLine.Window.class, desk.follow(new Cursor("q", 0L))))
                 .hasSizeGreaterThanOrEqualTo(seconds - 4);
     }
@@ -54,12 +54,10 @@ final class SlowStartTest {
         begin(INCREASE.formatted("WHERE meter = 0"));
         long first = desk.now() - 9 * DAY_MS;
 
-        send(desk.fleet.hosts().get(0), 150, 1000, row -> first + row / 1000 * 1000L);
+        send(desk.fleet.hosts().get(0), 25, 1000, row -> first + row / 1000 * 1000L);
         desk.world.runFor(8_000);
 
-        assertThat(taken)
-                .as("requests, of which four a second would surely fit")
-                .isEqualTo(150);
+        assertThat(taken).as("requests, of which one a second would surely fit").isEqualTo(25);
     }
 
     @Test
@@ -69,7 +67,7 @@ final class SlowStartTest {
         List<Host> others = desk.fleet.hosts().stream()
                 .filter(host -> !host.address().equals(leader))
                 .toList();
-        desk.world.every(100, () -> send(others.get(0), 10, row -> desk.now(), null, () -> taken++, () -> {}));
+        desk.world.every(500, () -> send(others.get(0), 10, row -> desk.now(), null, () -> taken++, () -> {}));
         desk.world.runFor(5_000);
         desk.sql("CREATE QUERY ranked AS " + RANKED);
         desk.world.runFor(5_000);
@@ -78,7 +76,7 @@ final class SlowStartTest {
                 .forEach(host -> host.machine().pause());
         desk.world.runFor(10_000);
 
-        assertThat(taken).isGreaterThan(190);
+        assertThat(taken).isGreaterThan(37);
         assertThat(refusals).isZero();
     }
 

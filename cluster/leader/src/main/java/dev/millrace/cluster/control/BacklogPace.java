@@ -126,10 +126,10 @@ final class BacklogPace {
         return Math.max(LEAST_BURST_ROWS, (long) (USABLE * bytes / MOST_ASSUMED_BYTES));
     }
 
-    /** Until it does, {@link SlowStart} bounds the stream. */
+    /** By what it has measured. Until it does, {@link SlowStart} bounds the stream too. */
     boolean boundsBursts(int streamId) {
         Paced stream = streams.get(streamId);
-        return stream != null && stream.burstRows != Long.MAX_VALUE;
+        return stream != null && stream.burstRows != Long.MAX_VALUE && stream.isBurstMeasured;
     }
 
     /** For each tick. */

@@ -28,7 +28,7 @@ import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds the rows of a second until {@link BacklogPace} has a report to go by. Where the watermark follows the data, a second's rows are one
+ * Bounds the rows of a second until {@link BacklogPace} has measured live data. Where the watermark follows the data, a second's rows are one
  * step, however much history they span, and a query that cannot be split by key is stopped if it has no room for that. The bound is the most of:
  *
  * <ul>
@@ -45,7 +45,7 @@ final class SlowStart {
 
     private static final int KEPT_SECONDS = 8;
 
-    /** A new leader takes so long to see what is usual for a stream that has had rows before. */
+    /** It takes so long to see what is usual for a stream, as a new leader must. */
     private static final long LEARNING_MS = 3000;
 
     /** For one stream in one tick. */
@@ -63,6 +63,9 @@ final class SlowStart {
         long readThroughId = -1;
         long readVersion = -1;
         long unboundedUntil;
+
+        /** When it last offered more than was allowed. */
+        long pressedAt;
 
         /** The start of the present second, and the stream's next offset and newest stamp then. */
         long from;
@@ -117,9 +120,12 @@ final class SlowStart {
             Ramp ramp = ramps.computeIfAbsent(streamId, this::newRamp);
             count(streamId, ramp, rows, time);
             readQueries(streamId, ramp);
-            if (!ramp.queries.isEmpty() && time >= ramp.unboundedUntil && !isMeasured.test(streamId)) {
+            // A replay that is held back may keep to the clock's pace, and be measured as if it were live.
+            boolean isLeftToReports = isMeasured.test(streamId) && time - ramp.pressedAt > LEARNING_MS;
+            if (!ramp.queries.isEmpty() && time >= ramp.unboundedUntil && !isLeftToReports) {
                 long allowed = Math.max(fittingRows(ramp.queries.get(0)), liveRows(ramp));
                 if (ramp.offeredRows > allowed) {
+                    ramp.pressedAt = time;
                     decide.accept(new Decision.RowsAllowed(streamId, ramp.offset + Math.max(allowed, cheapRows(ramp))));
                 }
             }
