@@ -96,10 +96,12 @@ class SinksOnAClusterTest {
                         cluster.nodes().stream().map(LocalNode::url).toList())) {
             String alarm =
                     "CREATE ALARM over_%1$d WITH (labels = 'severity=page,team=t%2$d') ON readings PER meter_id WHERE meter_id = %1$d RAISE WHEN voltage > 253;";
-            client.sql(ALARM
-                    + IntStream.range(0, 40_000)
-                            .mapToObj(meter -> alarm.formatted(meter, meter % 7))
-                            .collect(Collectors.joining()));
+            client.sql(ALARM);
+            for (int first = 0; first < 40_000; first += 2_000) {
+                client.sql(IntStream.range(first, first + 2_000)
+                        .mapToObj(meter -> alarm.formatted(meter, meter % 7))
+                        .collect(Collectors.joining()));
+            }
             client.sql("CREATE SINK page FROM ALARMS LIKE 'over_%' WITH (connector = 'http', url = '"
                     + alertmanager.alertsUrl() + "', format = 'alertmanager')");
             send(cluster, readings(IntStream.range(0, 150).map(n -> 131 * n), 260));
