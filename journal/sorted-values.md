@@ -43,8 +43,15 @@ Choosing the form by the number of values would avoid that, but a fold that grew
 |---|---|
 | Dealing values into buckets, in place of the library's radix sort | The sort fell to 17 ns a value. Whole runs differed by less than their noise |
 | A window shares the fold's keys, and does not copy them into a table of its own | `p95-by-meter` 2,243 to 1,619 |
+| On a real node, where the query is sliced: comparing keys with the slices' bounds by their first eight bytes | Dealing rows to slices fell from 1.27 times the cost of hashing them to 0.75, in one profile of each |
 
 Half of what is left is the fold, which hashes each pair of a key and a value. It runs once and on any node, where a shard runs three times, so it was left alone.
+
+## Sessions
+
+They still keep every record. A profile put under a fifth of their cost in keeping them. The rest is what every sequence pays: each record is a group of its own, is sorted, and passes through the log again.
+Running totals in the session would spare the state and the second half of that. They were not built, because the subquery would then depend on the aggregates. Queries of one request would stop sharing it, and a replacement
+that adds an aggregate could no longer take over. A design must keep both.
 
 ## Wrong guesses
 

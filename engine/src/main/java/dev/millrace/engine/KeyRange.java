@@ -15,13 +15,16 @@ public record KeyRange(Bytes from, Bytes until) {
     public static final KeyRange ALL = new KeyRange(Bytes.EMPTY, Bytes.EMPTY);
 
     public static int compare(Bytes one, Bytes other) {
-        return Arrays.compareUnsigned(
-                one.array(),
-                one.offset(),
-                one.offset() + one.length(),
-                other.array(),
-                other.offset(),
-                other.offset() + other.length());
+        int order = comparePrefixes(one, other);
+        return order != 0
+                ? order
+                : Arrays.compareUnsigned(
+                        one.array(),
+                        one.offset(),
+                        one.offset() + one.length(),
+                        other.array(),
+                        other.offset(),
+                        other.offset() + other.length());
     }
 
     public boolean isAll() {
@@ -39,6 +42,12 @@ public record KeyRange(Bytes from, Bytes until) {
     }
 
     private static boolean isAtOrAfter(Bytes key, Bytes bound) {
-        return compare(key, GroupKeys.withoutLastZeros(bound)) >= 0;
+        int order = comparePrefixes(key, bound);
+        return order != 0 ? order > 0 : compare(key, GroupKeys.withoutLastZeros(bound)) >= 0;
+    }
+
+    /** Settles most comparisons, in a fraction of the time that the library takes over so few bytes. */
+    private static int comparePrefixes(Bytes one, Bytes other) {
+        return Long.compareUnsigned(GroupKeys.prefixOf(one), GroupKeys.prefixOf(other));
     }
 }

@@ -1,6 +1,7 @@
 package dev.millrace.engine.fold;
 
 import dev.millrace.engine.KeyRange;
+import dev.millrace.engine.aggregate.OrderedLongs;
 import dev.millrace.engine.group.GroupKeys;
 import dev.millrace.engine.match.Pairs;
 import dev.millrace.engine.sharing.FoldShape;
@@ -60,13 +61,16 @@ final class Slicer {
             FoldWorkspace work,
             SliceListener listener) {
         int[] counts = new int[slices.size()];
+        long[] fromPrefixes = slices.stream()
+                .mapToLong(slice -> GroupKeys.prefixOf(slice.from()))
+                .toArray();
         int longestBound = 0;
         for (KeyRange slice : slices) {
             longestBound = Math.max(
                     longestBound, Math.max(slice.from().length(), slice.until().length()));
         }
         forEachKey(template, block, rows, count, longestBound, work, (position, bytes) -> {
-            int slice = sliceOf(bytes, slices);
+            int slice = sliceOf(bytes, slices, fromPrefixes);
             sliceOfPair[position] = slice;
             if (slice != NO_SLICE) {
                 counts[slice]++;
@@ -109,15 +113,17 @@ final class Slicer {
         work.evaluator.release();
     }
 
-    private static int sliceOf(Bytes key, List<KeyRange> slices) {
+    private static int sliceOf(Bytes key, List<KeyRange> slices, long[] fromPrefixes) {
+        long prefix = GroupKeys.prefixOf(key) ^ Long.MIN_VALUE;
         int low = 0;
-        for (int high = slices.size() - 1; low < high; ) {
-            int middle = (low + high + 1) >>> 1;
-            if (KeyRange.compare(slices.get(middle).from(), key) <= 0) {
-                low = middle;
-            } else {
-                high = middle - 1;
-            }
+        // Which way each step goes is a toss-up, so it is arithmetic unless the prefixes tie.
+        for (int left = fromPrefixes.length; left > 1; left -= left / 2) {
+            int middle = low + left / 2;
+            long from = fromPrefixes[middle] ^ Long.MIN_VALUE;
+            int isBefore = from != prefix
+                    ? OrderedLongs.maskIfLess(prefix, from)
+                    : KeyRange.compare(slices.get(middle).from(), key) <= 0 ? 0 : -1;
+            low += (left / 2) & ~isBefore;
         }
         return slices.get(low).contains(key) ? low : NO_SLICE;
     }
