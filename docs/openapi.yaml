@@ -606,6 +606,10 @@ components:
       properties:
         name: {type: string}
         columns: {type: array, items: {type: object, properties: {name: {type: string}, type: {type: string}, quoted: {type: boolean}}}}
+        added_columns:
+          description: Those that ALTER TABLE has added, which follow the others
+          type: array
+          items: {type: object, properties: {name: {type: string}, type: {type: string}, quoted: {type: boolean}}}
         created_at: {$ref: "#/components/schemas/Time"}
         unknown_fields: {enum: [reject, ignore]}
         priority: {enum: [low, normal, high]}

@@ -170,6 +170,7 @@ Each file records one design decision: the problem, what was tried and measured,
 - [subtotals](subtotals.md): Subtotals before matching
 - [sweep](sweep.md): Sweeping the folds that share no shape
 - [tables](tables.md): Tables: one appended copy on every node
+- [tables-that-change](tables-that-change.md): Adding a column to a table, and replacing all its rows
 - [text-parsing](text-parsing.md): Text is parsed straight into columns, and never guessed at
 - [three-hundred-machines](three-hundred-machines.md): The brief's 300 machines
 - [tls](tls.md): BoringSSL, and not the JDK's TLS

@@ -111,6 +111,37 @@ class CommandsTest {
     }
 
     @Test
+    void aTableGainsAColumnAndIsReplacedOnlyByAFileThatIsSound() throws IOException {
+        int port = FreePorts.inARow(2);
+        String url = "--url=http://127.0.0.1:" + port;
+        succeed("cluster", "start", "--dir=" + dir, "--nodes=1", "--port=" + port);
+        fillATable(url);
+        succeed("sql", url, "ALTER TABLE sites ADD COLUMN kva DOUBLE");
+        try (MillraceClient client = MillraceClient.connect(List.of(URI.create("http://127.0.0.1:" + port)));
+                TableWriter sites = client.tableWriter("sites")) {
+            var unused = sites.upsert(5, "new", 0.5);
+            unused = sites.delete(4);
+        }
+        String bad = Files.writeString(dir.resolve("bad.csv"), "k,site,kva\n7,a,1\n8,b,many\n")
+                .toString();
+        assertFails(run("ingest", url, "sites", bad, "--replace"), 1, "no row was replaced");
+        assertThat(succeed("table", url, "sites").lines())
+                .containsExactlyInAnyOrder(
+                        "{\"k\":2,\"site\":\"north\",\"kva\":null}", "{\"k\":5,\"site\":\"new\",\"kva\":0.5}");
+
+        String good = Files.writeString(dir.resolve("good.csv"), "k,site,kva\n2,south,1.5\n")
+                .toString();
+        assertThat(succeed("ingest", url, "SITES", good, "--replace")).contains("replaced all the rows");
+        assertThat(succeed("table", url, "sites").lines()).containsExactly("{\"k\":2,\"site\":\"south\",\"kva\":1.5}");
+
+        Path none = Files.writeString(dir.resolve("none.csv"), "");
+        assertThat(run("ingest", url, "sites", none.toString(), "--replace").err())
+                .contains("is empty");
+        succeed("ingest", url, "sites", Files.writeString(none, "k,site\n").toString(), "--replace");
+        assertThat(succeed("table", url, "sites")).isBlank();
+    }
+
+    @Test
     void historyIsReplayedInItsOwnTimeAndLateRowsAreReadBack() throws IOException {
         int port = FreePorts.inARow(2);
         String url = "--url=http://127.0.0.1:" + port;

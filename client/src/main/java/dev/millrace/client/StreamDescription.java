@@ -11,6 +11,7 @@ import dev.millrace.records.wire.Bytes;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +27,10 @@ public record StreamDescription(
         @Nullable OnTime onTime) {
     static StreamDescription parse(Bytes json) {
         Map<String, Object> reply = Json.parseObject(json);
-        List<Column> columns = Json.objects(reply, "columns", StreamDescription::columnOf);
+        List<Column> columns = Stream.of("columns", "added_columns")
+                .filter(field -> field.equals("columns") || reply.containsKey(field))
+                .flatMap(field -> Json.objects(reply, field, StreamDescription::columnOf).stream())
+                .toList();
         List<String> names =
                 columns.stream().map(column -> column.name().written()).toList();
         List<Integer> key = reply.get("key") instanceof List<?> keyNames

@@ -4,7 +4,6 @@ import dev.millrace.records.Ack;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Schema;
-import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -14,18 +13,23 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TableWriter implements AutoCloseable {
     private final Schema schema;
+    private final int deleted;
     private final Producer producer;
 
     /** The producer must keep its requests in order. */
     TableWriter(Schema schema, Producer producer) {
         this.schema = schema;
+        deleted = schema.deletedPlace();
         this.producer = producer;
     }
 
     /** Adds the row, or replaces the one with its key. Values go as in {@link Producer#append}. */
     public CompletableFuture<Ack> upsert(@Nullable Object... values) {
-        checkCount(values, schema.declaredColumns().size(), "columns");
-        return append(Arrays.copyOf(values, values.length + 1, Object[].class));
+        checkCount(values, schema.columns().size() - 1, "columns");
+        @Nullable Object[] row = new Object[values.length + 1];
+        System.arraycopy(values, 0, row, 0, deleted);
+        System.arraycopy(values, deleted, row, deleted + 1, values.length - deleted);
+        return append(row);
     }
 
     /** Deletes the row with this key, if there is one. Values go in the order of the PRIMARY KEY. */
@@ -35,7 +39,7 @@ public final class TableWriter implements AutoCloseable {
         for (int part = 0; part < key.length; part++) {
             row[schema.key().get(part)] = key[part];
         }
-        row[row.length - 1] = true;
+        row[deleted] = true;
         return append(row);
     }
 

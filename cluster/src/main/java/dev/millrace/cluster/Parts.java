@@ -160,7 +160,7 @@ final class Parts {
                 log.holdUps().pauses()::usualWaitMs);
         DefinitionTexts texts = new DefinitionTexts(messenger, ticks, sequencer);
         Outdated outdated = new Outdated(environment, ticks, texts);
-        sql = new SqlRequests(environment, ticks, log.history(), texts, alarms::readForCluster);
+        sql = new SqlRequests(environment, ticks, log.history(), texts, alarms::readForCluster, tables::held);
         administration = new Administration(environment, messenger, ticks, log.history(), sequencer, outdated);
         delays = new DelayMeter(environment.clock());
         eventLog = new EventLog(ticks);

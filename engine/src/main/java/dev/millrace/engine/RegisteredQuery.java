@@ -1,10 +1,14 @@
 package dev.millrace.engine;
 
+import dev.millrace.engine.table.Joins;
 import dev.millrace.sql.plan.AlarmRule;
 import dev.millrace.sql.plan.Doubt;
+import dev.millrace.sql.plan.NotedPlan;
 import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.sql.plan.StoredPlan;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * A query as the log registered it. Every node holds all of them, so the plan stays encoded.
@@ -133,6 +137,14 @@ public record RegisteredQuery(
 
     public QueryPlan wholePlan() {
         return storedPlan().plan();
+    }
+
+    /** For the key of each table that it joins, the version of the schema that it was planned on. */
+    public Map<String, Integer> tableVersions() {
+        NotedPlan noted = NotedPlan.decode(encodedPlan);
+        Map<String, Integer> versions = new TreeMap<>();
+        Joins.tablesOf(noted.plan().plan()).forEach(table -> versions.put(table, noted.versionOf(table)));
+        return versions;
     }
 
     public StoredPlan storedPlan() {

@@ -44,6 +44,9 @@ public final class Limits {
     public static final int LISTING_BYTES = 64 << 20;
 
     public static final int TABLES = 256;
+    /** From the start of the replacement of a table's rows to its commit. */
+    public static final long REPLACEMENT_MS = 3_600_000;
+
     public static final int JOINS = 8;
 
     /** How many queries may lie under one that reads results, each reading the next. */

@@ -2,6 +2,7 @@ package dev.millrace.records;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +18,7 @@ public record Schema(
         int version,
         List<Integer> key,
         @Nullable Watermark watermark) {
-    /** A table's last column. A row in which it is TRUE deletes the row with its key. */
+    /** It follows the columns that a table was created with, and keeps that place when others are added. A row in which it is TRUE deletes the row with its key. */
     public static final Column DELETED = new Column(Name.unquoted("_deleted"), ColumnType.BOOLEAN);
 
     public Schema(List<Column> columns, boolean ignoresUnknownFields) {
@@ -45,15 +46,26 @@ public record Schema(
 
     /** Without a table's {@link #DELETED}. */
     public List<Column> declaredColumns() {
-        return isTable() ? columns.subList(0, columns.size() - 1) : columns;
+        return isTable() ? declaredPlaces().mapToObj(columns::get).toList() : columns;
     }
 
-    /** Among the declared columns, or -1. */
+    /** Where those are among all the columns. */
+    public IntStream declaredPlaces() {
+        int deleted = deletedPlace();
+        return IntStream.range(0, columns.size()).filter(place -> place != deleted);
+    }
+
+    /** That of {@link #DELETED}, or -1 unless it is a table. */
+    public int deletedPlace() {
+        return isTable() ? columns.lastIndexOf(DELETED) : -1;
+    }
+
+    /** The place of the declared column with this name, or -1. */
     public int indexOf(Name name) {
-        return declaredColumns().stream()
-                .map(column -> column.name().key())
-                .toList()
-                .indexOf(name.key());
+        return declaredPlaces()
+                .filter(place -> columns.get(place).name().key().equals(name.key()))
+                .findFirst()
+                .orElse(-1);
     }
 
     public Schema plus(Column column) {

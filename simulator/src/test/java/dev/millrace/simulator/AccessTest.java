@@ -82,6 +82,30 @@ class AccessTest {
     }
 
     @Test
+    void replacingATablesRowsNeedsBothRolesAndIsRecorded() {
+        Session definer = user("definer", Role.DEFINE);
+        Session writer = user("writer", Role.INGEST);
+        Session admin = admit(0, FIRST);
+        scene.await(definer.sql("CREATE TABLE t (k INT PRIMARY KEY)", null));
+        assertRefused(writer.sql("ALTER TABLE t ADD v INT", null), ErrorCode.FORBIDDEN);
+        scene.await(definer.sql("ALTER TABLE t ADD v INT", null));
+        String staged = scene.await(admin.sql("ALTER TABLE t BEGIN REPLACE", null))
+                .get(0)
+                .name();
+        String commit = "ALTER TABLE t COMMIT REPLACE '" + staged + "'";
+        for (Session half : List.of(definer, writer)) {
+            for (String step : List.of("ALTER TABLE t BEGIN REPLACE", commit, commit.replace("COMMIT", "ROLLBACK"))) {
+                assertRefused(half.sql(step, null), ErrorCode.FORBIDDEN);
+            }
+        }
+        scene.await(admin.sql(commit, null));
+
+        assertThat(scene.await(admin.audit(1)))
+                .map(entry -> entry.action() + " " + entry.subjects())
+                .contains("replace_rows [t]");
+    }
+
+    @Test
     void ownersAndTheAuditRecordSurviveASnapshotAndAPowerCut() {
         scene.await(user("ana", Role.DEFINE)
                 .sql("CREATE QUERY a AS SELECT id FROM s; CREATE QUERY b AS SELECT id FROM s", null));

@@ -28,7 +28,8 @@ class SimulationTest {
                                 Workload.FIRST_BACKFILL_SEED,
                                 Workload.FIRST_PATTERN_SEED,
                                 Workload.FIRST_REVISING_SEED,
-                                Workload.FIRST_SEED_OF_MANY)
+                                Workload.FIRST_SEED_OF_MANY,
+                                Workload.FIRST_RESHAPING_SEED)
                         .flatMap(first -> LongStream.range(first, first + 10)));
     }
 

@@ -8,6 +8,7 @@ import dev.millrace.sql.plan.AlarmAction;
 import dev.millrace.sql.plan.AlarmLabel;
 import dev.millrace.sql.plan.Derivation;
 import dev.millrace.sql.plan.Flavour;
+import dev.millrace.sql.plan.NotedPlan;
 import dev.millrace.sql.plan.OwnTime;
 import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.sql.plan.ResultSchema;
@@ -39,7 +40,8 @@ public sealed interface Statement
                 Statement.OrderSink,
                 Statement.Ownership,
                 Statement.Apply,
-                Statement.SetRetention {
+                Statement.SetRetention,
+                Statement.ReplaceRows {
 
     int line();
 
@@ -116,6 +118,18 @@ public sealed interface Statement
             return new StoredPlan(plan, flavours, absentInputs);
         }
 
+        public NotedPlan noted() {
+            return new NotedPlan(
+                    stored(),
+                    labels,
+                    tables.stream()
+                            .filter(table -> table.schema().version() > 0)
+                            .map(table -> new NotedPlan.AlteredTable(
+                                    table.name().key(), table.schema().version()))
+                            .distinct()
+                            .toList());
+        }
+
         public ResultSchema results() {
             return ResultSchema.of(stored(), columnNames)
                     .with(
@@ -142,6 +156,20 @@ public sealed interface Statement
     record WriteRows(Name name, int line, Schema schema, Bytes rows, int[] kept, boolean addsRows)
             implements Statement {}
 
+    /**
+     * ALTER TABLE with BEGIN, COMMIT or ROLLBACK REPLACE. A request that has one has nothing else.
+     *
+     * @param staged the name that the BEGIN gave, or "" in that
+     */
+    record ReplaceRows(Name name, int line, Step step, String staged) implements Statement {
+        /** Stored by position, so new ones go last. */
+        public enum Step {
+            BEGIN,
+            COMMIT,
+            ROLLBACK
+        }
+    }
+
     record DropQuery(Name name, int line) implements Statement {}
 
     /** DROP QUERY with CASCADE. */
@@ -151,6 +179,7 @@ public sealed interface Statement
 
     record DropStream(Name name, int line, boolean cascade) implements Statement {}
 
+    /** ADD COLUMN, to a stream or a table. */
     record AlterStream(Name name, int line, Schema before, Schema after) implements Statement {}
 
     /** ALTER STREAM with SET. */

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.millrace.sql.plan.AlarmLabel;
-import dev.millrace.sql.plan.LabelledPlan;
+import dev.millrace.sql.plan.NotedPlan;
 import dev.millrace.sql.plan.SinkTarget;
 import dev.millrace.sql.plan.StoredPlan;
 import java.util.List;
@@ -92,12 +92,13 @@ final class SinkSqlTest {
     void labelsAreStoredAfterThePlanWhichIsTheSameWithoutThem() {
         Statement.CreateQuery alarm = (Statement.CreateQuery)
                 compile(ALARM.formatted("' team = a=b c,At=1'")).get(1);
-        byte[] stored = new LabelledPlan(alarm.stored(), alarm.labels()).encode();
-        assertThat(LabelledPlan.decode(LabelledPlan.decode(stored).bare().encode())
+        byte[] stored = alarm.noted().encode();
+        assertThat(NotedPlan.decode(
+                                NotedPlan.decode(stored).withBare(alarm.plan()).encode())
                         .labels())
                 .containsExactly(new AlarmLabel("At", "1"), new AlarmLabel("team", "a=b c"));
         assertThat(StoredPlan.decode(stored)).isEqualTo(alarm.stored());
-        assertThat(new LabelledPlan(alarm.stored(), List.of()).encode())
+        assertThat(alarm.withOptions(0, List.of()).noted().encode())
                 .isEqualTo(alarm.stored().encode());
         assertThatThrownBy(() ->
                         compile("CREATE STREAM s (m INT); CREATE QUERY q WITH (labels = 'a=1') AS SELECT m FROM s"))

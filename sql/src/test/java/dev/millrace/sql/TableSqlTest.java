@@ -44,6 +44,9 @@ class TableSqlTest {
             DELETE FROM pairs WHERE ^a = 1 => WHERE a = ... AND b = ...
             DELETE FROM meters WHERE ^meter = 1 AND meter = 2 => changed by key
             ALTER STREAM ^meters ADD x INT => is a table
+            ALTER TABLE ^readings ADD x INT => is a stream
+            ALTER TABLE meters ADD ^_deleted BOOLEAN => _deleted is built in
+            ^ALTER TABLE meters BEGIN REPLACE => cannot share a request
             CREATE QUERY q AS SELECT site FROM ^meters => is a table
             CREATE QUERY q AS SELECT kw FROM readings r JOIN ^readings USING (meter) => only a table can be joined
             CREATE QUERY q AS SELECT kw FROM readings ^RIGHT JOIN meters USING (meter) => RIGHT JOIN is not supported

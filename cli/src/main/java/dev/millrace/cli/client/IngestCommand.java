@@ -14,6 +14,7 @@ import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Schema;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
@@ -35,6 +36,7 @@ import picocli.CommandLine.Parameters;
         footer = {
             "  millrace ingest readings today.csv",
             "  millrace ingest readings export.txt --zone Europe/Paris --null '?'",
+            "  millrace ingest meters export.csv --replace",
             "  tail -f gateway.ndjson | millrace ingest readings"
         })
 public final class IngestCommand extends ClientCommand {
@@ -52,6 +54,12 @@ public final class IngestCommand extends ClientCommand {
             paramLabel = "ID",
             description = "Remember the file under this name, so that it counts once even after it has all been sent.")
     private @Nullable String producerId;
+
+    @Option(
+            names = "--replace",
+            description =
+                    "Make the file a table's only rows, all at one instant. If it fails, the table stays as it was.")
+    private boolean replaces;
 
     /**
      * Gains a way to send a file from its start. It is off because whatever was sent before then counts twice. Turn it
@@ -99,6 +107,10 @@ public final class IngestCommand extends ClientCommand {
         }
         StreamDescription target = client.describe(stream);
         input.checkColumns(List.of(target.schema()));
+        if (replaces) {
+            replace(client, regular, target);
+            return CommandLine.ExitCode.OK;
+        }
         try (Producer producer = client.producer(stream, ProducerOptions.DEFAULTS.withTimeout(timeout()))) {
             Delivery delivery = new Delivery(
                     client, stream, producer, target, input.readAs(target.schema()), allowsLate, regular != null);
@@ -116,6 +128,34 @@ public final class IngestCommand extends ClientCommand {
             }
         }
         return CommandLine.ExitCode.OK;
+    }
+
+    /** Each run begins afresh, so the cluster keeps no position for the file. */
+    private void replace(MillraceClient client, @Nullable Path path, StreamDescription table) throws IOException {
+        if (!table.schema().isTable()) {
+            throw misuse("--replace is for a table, and " + table.name() + " is a stream");
+        } else if (path == null) {
+            throw misuse("--replace needs a file, since a pipe that breaks off looks like one that has ended");
+        } else if (producerId != null || forgetsOldFiles) {
+            throw misuse(
+                    "--replace always sends the whole file, so it takes neither --producer-id nor --forget-old-files");
+        } else if (Files.size(path) == 0) {
+            throw misuse(path + " is empty; to delete every row, give a CSV file with only its header");
+        }
+        boolean isCommitting = false;
+        try (Parts<EncodedRows> records = new RecordFile<>(path, table.schema(), input, rows -> rows);
+                Replacement replacement = new Replacement(client, stream);
+                Producer producer =
+                        client.producer(replacement.staged(), ProducerOptions.DEFAULTS.withTimeout(timeout()))) {
+            Delivery delivery = new Delivery(
+                    client, replacement.staged(), producer, table, input.readAs(table.schema()), false, true);
+            sendParts(records, part -> delivery.send(part.content(), null));
+            isCommitting = true;
+            replacement.commit();
+        } catch (MillraceException error) {
+            throw Replacement.explain(error, isCommitting);
+        }
+        report(0, 0);
     }
 
     private void sendPipe(MillraceClient client, Schema schema, Delivery delivery) throws IOException {
@@ -164,6 +204,14 @@ public final class IngestCommand extends ClientCommand {
     }
 
     private void sendAll(Parts<EncodedRows> records, Consumer<RecordFile.Part<EncodedRows>> send) throws IOException {
+        try {
+            sendParts(records, send);
+        } catch (MillraceException error) {
+            throw new MillraceException(error.code(), error.getMessage() + " (" + howFar(error, records.place()) + ")");
+        }
+    }
+
+    private void sendParts(Parts<EncodedRows> records, Consumer<RecordFile.Part<EncodedRows>> send) throws IOException {
         try (Progress progress = new Progress(err())) {
             progress.begin("Sending to " + stream);
             for (RecordFile.Part<EncodedRows> part = records.next(); part != null; part = records.next()) {
@@ -171,8 +219,6 @@ public final class IngestCommand extends ClientCommand {
                 accepted += part.rowCount();
                 progress.show(accepted, records.shareRead());
             }
-        } catch (MillraceException error) {
-            throw new MillraceException(error.code(), error.getMessage() + " (" + howFar(error, records.place()) + ")");
         }
     }
 
@@ -196,7 +242,9 @@ public final class IngestCommand extends ClientCommand {
         }
         out().println("Accepted " + accepted + (accepted == 1 ? " record" : " records")
                 + (sentBefore > 0 ? ", of which " + sentBefore + " had been sent before" : ""));
-        if (late > 0) {
+        if (replaces) {
+            out().println("They have replaced all the rows of " + stream);
+        } else if (late > 0) {
             out().println(late + " came too late for windows on measured time, and can be read from " + stream
                     + "_late");
         }

@@ -3,6 +3,7 @@ package dev.millrace.cluster.archive;
 import dev.millrace.cluster.backup.Stock;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Staging;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Tick;
 import dev.millrace.records.Name;
@@ -16,7 +17,7 @@ import java.util.function.Supplier;
 
 /** Finds what an operator has deleted before its time since an archive's last commit: a stream, a table, records or results. */
 final class Deletions {
-    /** They go with the queries that read them, and hold nothing that those cannot compute again. */
+    /** They go with the queries that read them, and hold nothing that those cannot compute again. Staged tables are among them. */
     private final Set<Integer> derived = new HashSet<>();
 
     private final Set<Integer> dropped = new HashSet<>();
@@ -26,7 +27,7 @@ final class Deletions {
     void take(Tick tick) {
         for (Change change : tick.changes()) {
             if (change instanceof Change.StreamCreated created
-                    && created.stream().schema().isDerived()) {
+                    && (created.stream().schema().isDerived() || Staging.isStaged(created.stream()))) {
                 derived.add(created.stream().id());
             } else if (change instanceof Change.StreamDropped drop && !derived.remove(drop.streamId())) {
                 dropped.add(drop.streamId());
@@ -49,7 +50,7 @@ final class Deletions {
             Map<Integer, Stock.Retention> left = LogCopier.streamsOf(now);
             for (StreamInfo stream : before.get().catalog().liveStreams()) {
                 Stock.Retention kept = left.get(stream.id());
-                if (stream.schema().isDerived()) {
+                if (stream.schema().isDerived() || Staging.isStaged(stream)) {
                     derived.add(stream.id());
                 } else if (dropped.contains(stream.id())
                         || kept == null

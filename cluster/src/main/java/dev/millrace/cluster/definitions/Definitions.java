@@ -11,7 +11,6 @@ import dev.millrace.records.Name;
 import dev.millrace.records.Schema;
 import dev.millrace.sql.Statement;
 import dev.millrace.sql.plan.Cadence;
-import dev.millrace.sql.plan.LabelledPlan;
 import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.sql.plan.Timing;
 import java.util.ArrayList;
@@ -93,6 +92,8 @@ final class Definitions {
         } else if (statement instanceof Statement.WriteRows write) {
             return new Definition.OfRows(
                     write.name(), write.line(), checksumOf(write.schema()), write.rows(), write.kept());
+        } else if (statement instanceof Statement.ReplaceRows replace) {
+            return new Definition.OfReplacement(replace);
         } else if (statement instanceof Statement.RepeatQuery repeat) {
             return new Definition.OfRepeat(repeat);
         } else if (statement instanceof Statement.HandleAlarm handle) {
@@ -141,7 +142,7 @@ final class Definitions {
                 checksumOf(query.schema()),
                 Lane.of(plan),
                 Engine.partitionOf(plan, ClusterView.PARTITIONS),
-                new LabelledPlan(query.stored(), query.labels()).encode(),
+                query.noted().encode(),
                 query.columnNames(),
                 Cadence.of(plan).sizeMs(),
                 Timing.of(plan).watermark() != null,

@@ -5,6 +5,7 @@ import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.DerivedStream;
 import dev.millrace.cluster.view.Owners;
 import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.cluster.view.Staging;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.RegisteredQuery;
@@ -55,7 +56,7 @@ record Inventory(
         Catalog catalog = view.catalog();
         NavigableMap<Integer, StreamInfo> streams = new TreeMap<>();
         catalog.liveStreams().stream()
-                .filter(stream -> !stream.schema().isDerived())
+                .filter(stream -> !stream.schema().isDerived() && !Staging.isStaged(stream))
                 .forEach(stream -> streams.put(stream.id(), stream));
         Map<Integer, DerivedStream> derived = new TreeMap<>();
         view.derived().all().forEach(stream -> derived.put(stream.streamId(), stream));

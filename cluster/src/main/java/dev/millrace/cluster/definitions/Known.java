@@ -3,6 +3,7 @@ package dev.millrace.cluster.definitions;
 import dev.millrace.cluster.view.Catalog;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.cluster.view.Staging;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.table.Joins;
@@ -70,7 +71,7 @@ final class Known implements Cohorts {
             schemasById.put(stream.id(), stream.schema());
             if (stream.schema().isDerived()) {
                 derivedNames.put(stream.id(), stream.name());
-            } else {
+            } else if (!Staging.isStaged(stream)) {
                 streams.put(stream.name().key(), stream.schema());
                 keysById.put(stream.id(), stream.name().key());
             }

@@ -206,8 +206,8 @@ final class QueryDifference {
                 .filter(afresh::containsKey)
                 .findFirst()
                 .map(key -> "; the * of " + key
-                        + " lacks a column that its stream gained earlier, and stays as it is if you move"
-                        + " that column to an ALTER STREAM in the rules")
+                        + " lacks a column that its stream or table gained earlier, and stays as it is if you move"
+                        + " that column to an ALTER STREAM or ALTER TABLE in the rules")
                 .orElse("");
         throw Objects.requireNonNull(rules.get(first))
                 .refusal(

@@ -18,13 +18,14 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The answer to SHOW CREATE: statements in an order that replays. A query comes before the columns that its stream got
+ * The answer to SHOW CREATE: statements in an order that replays. A query comes before the columns that its stream or tables got
  * later, since they could change what its text means. Those that read results come last, layer by layer, unless a subquery
  * of theirs must come before such a column. A stream or table hides a query of the same name, so it follows that query's readers.
  */
@@ -40,6 +41,7 @@ final class Script {
 
     private final Inventory inventory;
     private final Set<String> teams;
+    private final boolean hasAlteredTables;
     private final List<Line> lines = new ArrayList<>();
     private final Map<String, QueryInfo> queriesByKey = new HashMap<>();
     private final Map<Version, List<QueryInfo>> writtenFor = new HashMap<>();
@@ -55,6 +57,8 @@ final class Script {
     private Script(Inventory inventory) {
         this.inventory = inventory;
         teams = Set.copyOf(inventory.owners().teamsByUser().values());
+        hasAlteredTables = inventory.streams().values().stream()
+                .anyMatch(stream -> stream.schema().isTable() && stream.schema().version() > 0);
     }
 
     static Script ofAll(Inventory inventory) {
@@ -163,8 +167,8 @@ final class Script {
                         .getOrDefault(new Version(stream.id(), version - 1), List.of())
                         .forEach(this::add);
                 Column added = schema.columns().get(schema.widthAt(version) - 1);
-                String text = "ALTER STREAM " + stream.name().sql() + " ADD COLUMN "
-                        + added.name().sql() + " " + added.type();
+                String text = (schema.isTable() ? "ALTER TABLE " : "ALTER STREAM ")
+                        + stream.name().sql() + " ADD COLUMN " + added.name().sql() + " " + added.type();
                 lines.add(new Line(new Inquiry.Subject(Inquiry.Kind.STREAM, stream.name()), text));
             }
         }
@@ -195,6 +199,9 @@ final class Script {
             if (stream != null) {
                 alter(stream, query.registration().schemaVersion());
             }
+            alteredTablesOf(query)
+                    .forEach(table ->
+                            alter(Objects.requireNonNull(inventory.streams().get(table.streamId())), table.number()));
             if (!readersOfHidden.isEmpty()) {
                 Joins.tablesOf(query.registration().wholePlan()).stream()
                         .sorted()
@@ -215,9 +222,26 @@ final class Script {
     /** Those that its own text reads. */
     private Stream<Version> versionsUnder(QueryInfo query) {
         return partsOf(query).stream()
-                .map(part -> new Version(
-                        part.registration().streamId(), part.registration().schemaVersion()))
+                .flatMap(part -> Stream.concat(
+                        Stream.of(new Version(
+                                part.registration().streamId(),
+                                part.registration().schemaVersion())),
+                        alteredTablesOf(part)))
                 .distinct();
+    }
+
+    /** Those that it joins and that have ever gained a column, as it knew them. */
+    private Stream<Version> alteredTablesOf(QueryInfo query) {
+        if (!hasAlteredTables) {
+            return Stream.empty();
+        }
+        return query.registration().tableVersions().entrySet().stream()
+                .flatMap(joined -> Stream.ofNullable(streamsByKey.get(joined.getKey()))
+                        .filter(table ->
+                                table.schema().isTable() && table.schema().version() > 0)
+                        .map(table -> new Version(
+                                table.id(),
+                                Math.min(joined.getValue(), table.schema().version()))));
     }
 
     /** Itself and its subqueries. */

@@ -20,6 +20,7 @@ import dev.millrace.cluster.view.Relief;
 import dev.millrace.cluster.view.Role;
 import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.cluster.view.Submission;
+import dev.millrace.engine.table.Table;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
@@ -67,6 +68,7 @@ public final class SqlRequests {
     private final TickHistory history;
     private final IdleOrders.Alarms alarms;
     private final MemoryAccount.Share tables;
+    private final Function<Name, @Nullable Table> held;
     private final Inquiries inquiries;
     private final Applications applications;
     private final CatalogMeter meter;
@@ -86,7 +88,9 @@ public final class SqlRequests {
             Ticks ticks,
             TickHistory history,
             DefinitionTexts texts,
-            IdleOrders.Alarms alarms) {
+            IdleOrders.Alarms alarms,
+            Function<Name, @Nullable Table> held) {
+        this.held = held;
         this.alarms = alarms;
         this.history = history;
         this.ticks = ticks;
@@ -166,7 +170,8 @@ public final class SqlRequests {
             if (!(statements.get(0) instanceof Statement.Ask)) {
                 request.caller().require(Role.DEFINE);
             }
-            if (statements.stream().anyMatch(Statement.WriteRows.class::isInstance)) {
+            if (statements.stream()
+                    .anyMatch(each -> each instanceof Statement.WriteRows || each instanceof Statement.ReplaceRows)) {
                 request.caller().require(Role.INGEST);
             }
             if (statements.stream()
@@ -268,6 +273,10 @@ public final class SqlRequests {
     private static @Nullable String newInNinthEdition(Statement statement) {
         if (statement instanceof Statement.Guarded guarded) {
             return newInNinthEdition(guarded.statement());
+        } else if (statement instanceof Statement.ReplaceRows) {
+            return "replacing a table's rows";
+        } else if (statement instanceof Statement.AlterStream alter) {
+            return alter.before().isTable() ? "ALTER TABLE" : null;
         } else if (statement instanceof Statement.CreateSink create) {
             return AlarmPattern.in(create.query()).isPresent()
                     ? "a sink of many alarms"
@@ -304,7 +313,7 @@ public final class SqlRequests {
             long bytes,
             WrittenRows rows,
             Consumer<Outcome> then) {
-        MillraceException refusal = rows.refusal(tables);
+        MillraceException refusal = rows.refusal(tables, held);
         if (refusal != null) {
             refuseForGood(request, refusal, true);
             return;

@@ -51,7 +51,11 @@ final class StreamDifference {
             List<Rule> own = before == null ? new ArrayList<>() : before.rules;
             own.add(rule);
             Statement meaning = meanings.next();
-            if (meaning instanceof Statement.SetRetention) {
+            if (meaning instanceof Statement.ReplaceRows) {
+                throw rule.refusal(
+                        ErrorCode.BAD_SQL,
+                        "a table's rows are no definition; replace them with 'millrace ingest --replace'");
+            } else if (meaning instanceof Statement.SetRetention) {
                 setRetentions.add(key);
             } else if (meaning instanceof Statement.CreateStream create) {
                 createdWith.put(key, shapesOf(create.schema()));
@@ -65,9 +69,9 @@ final class StreamDifference {
         return wanted.containsKey(key) || deployed.stream(key) != null;
     }
 
-    /** Whether a query was planned on its stream without a column that the rules give that. */
+    /** Whether a query was planned on its stream or a table without a column that the rules give that. */
     Predicate<RegisteredQuery> lacksColumns() {
-        Map<Integer, IntPredicate> byStream = new HashMap<>();
+        Map<StreamInfo, IntPredicate> byStream = new HashMap<>();
         wanted.forEach((key, each) -> {
             StreamInfo live = deployed.stream(key);
             if (live != null) {
@@ -79,23 +83,47 @@ final class StreamDifference {
                                         .max()
                                         .orElse(0)
                         : Integer.MAX_VALUE;
-                byStream.put(live.id(), version -> live.schema().widthAt(version) < width);
+                if (declaredAt(0, live) < width) {
+                    byStream.put(live, version -> declaredAt(version, live) < width);
+                }
             }
         });
-        return query ->
-                byStream.getOrDefault(query.streamId(), version -> false).test(query.schemaVersion());
+        return plannedOn(byStream);
     }
 
-    /** Whether the rules add a column to a query's stream. */
+    private static int declaredAt(int version, StreamInfo live) {
+        return live.schema().widthAt(version) - (live.schema().isTable() ? 1 : 0);
+    }
+
+    /** Whether a query reads one of these streams or joins one of these tables, in a version that passes its test. */
+    private static Predicate<RegisteredQuery> plannedOn(Map<StreamInfo, IntPredicate> tests) {
+        Map<Integer, IntPredicate> streams = new HashMap<>();
+        Map<String, IntPredicate> tables = new HashMap<>();
+        tests.forEach((stream, test) -> {
+            if (stream.schema().isTable()) {
+                tables.put(stream.name().key(), test);
+            } else {
+                streams.put(stream.id(), test);
+            }
+        });
+        IntPredicate never = version -> false;
+        return query -> streams.getOrDefault(query.streamId(), never).test(query.schemaVersion())
+                || (!tables.isEmpty()
+                        && query.tableVersions().entrySet().stream()
+                                .anyMatch(joined -> tables.getOrDefault(joined.getKey(), never)
+                                        .test(joined.getValue())));
+    }
+
+    /** Whether the rules add a column to a query's stream, or to a table that it joins. */
     Predicate<RegisteredQuery> gainsColumns() {
-        Set<Integer> ids = new HashSet<>();
+        Map<StreamInfo, IntPredicate> gaining = new HashMap<>();
         wanted.forEach((key, each) -> {
             StreamInfo live = deployed.stream(key);
             if (live != null && gainsColumns(live, each.stream)) {
-                ids.add(live.id());
+                gaining.put(live, version -> true);
             }
         });
-        return query -> ids.contains(query.streamId());
+        return plannedOn(gaining);
     }
 
     private static boolean gainsColumns(StreamInfo live, StreamInfo wanted) {
@@ -121,7 +149,10 @@ final class StreamDifference {
                                 + " already exists, and its retention is longer; to shorten it and delete records, add ALTER STREAM ... SET (retention)");
             }
             List<String> changes = changesOf(live, each.stream, first);
-            changes.forEach(change -> edits.add("ALTER STREAM " + live.name().sql() + " " + change, first));
+            changes.forEach(change -> edits.add(
+                    (live.schema().isTable() ? "ALTER TABLE " : "ALTER STREAM ")
+                            + live.name().sql() + " " + change,
+                    first));
             if (changes.isEmpty()) {
                 edits.unchanged++;
             } else {
@@ -153,7 +184,7 @@ final class StreamDifference {
         }
         List<String> present = shapesOf(live.schema());
         checkOrder(live, wanted, rule);
-        Stream<String> columns = wanted.schema().columns().stream()
+        Stream<String> columns = wanted.schema().declaredColumns().stream()
                 .filter(column -> !present.contains(shapeOf(column)))
                 .map(column -> "ADD COLUMN " + column.name().sql() + " " + column.type());
         String retention = live.retentionMs() == wanted.retentionMs()
@@ -176,7 +207,8 @@ final class StreamDifference {
     }
 
     private static Stream<String> namesOf(StreamInfo stream) {
-        return stream.schema().columns().stream().map(column -> column.name().key());
+        return stream.schema().declaredColumns().stream()
+                .map(column -> column.name().key());
     }
 
     private static @Nullable String fixedDifference(StreamInfo live, StreamInfo wanted) {
@@ -197,7 +229,7 @@ final class StreamDifference {
     }
 
     private static List<String> shapesOf(Schema schema) {
-        return schema.columns().stream().map(StreamDifference::shapeOf).toList();
+        return schema.declaredColumns().stream().map(StreamDifference::shapeOf).toList();
     }
 
     private static String shapeOf(Column column) {

@@ -4,7 +4,7 @@ import dev.millrace.cluster.view.Catalog;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.Sink;
 import dev.millrace.sql.plan.AlarmLabel;
-import dev.millrace.sql.plan.LabelledPlan;
+import dev.millrace.sql.plan.NotedPlan;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,7 +22,7 @@ final class AlarmLabels {
         return next.or(() -> sink.life(catalog))
                 .map(alarm -> catalog.replacedRules().asOf(alarm.registration(), Long.MAX_VALUE))
                 .map(newest -> byPlan.computeIfAbsent(
-                        newest.encodedPlan(), plan -> LabelledPlan.decode(plan).labels()))
+                        newest.encodedPlan(), plan -> NotedPlan.decode(plan).labels()))
                 .orElse(List.of());
     }
 }

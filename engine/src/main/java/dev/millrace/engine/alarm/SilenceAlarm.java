@@ -136,25 +136,25 @@ public final class SilenceAlarm implements Alarm {
     }
 
     /** Takes rows that the table had when the alarm started, so that there is no key to forget. */
-    public void takeFirstRows(ColumnBatch rows, int[] keyColumns, long since) {
+    public void takeFirstRows(ColumnBatch rows, int[] keyColumns, int deletedColumn, long since) {
         int foundCount = judge.find(Objects.requireNonNull(roster).condition(), rows);
         judge.effort.spend(TABLE_ROW_WORK * foundCount);
         for (int i = 0; i < foundCount; i++) {
-            if (!isDeleted(rows, judge.found[i])) {
+            if (!isTrue(rows.column(deletedColumn), judge.found[i])) {
                 expect(codes.codeOf(keys.encode(rows, keyColumns, judge.found[i])), since);
             }
         }
     }
 
     /** Takes rows of the table that are in force from this time. A key is expected from then, or else no longer. */
-    public void takeTableRows(ColumnBatch rows, int[] keyColumns, long since) {
+    public void takeTableRows(ColumnBatch rows, int[] keyColumns, int deletedColumn, long since) {
         int foundCount = judge.find(Objects.requireNonNull(roster).condition(), rows);
         judge.effort.spend(TABLE_ROW_WORK * (heardAt.size() + foundCount > 0 ? rows.rowCount() : 0));
         for (int row = 0, next = 0; row < rows.rowCount() && (next < foundCount || heardAt.size() > 0); row++) {
             boolean meets = next < foundCount && judge.found[next] == row;
             next += meets ? 1 : 0;
             Bytes key = keys.encode(rows, keyColumns, row);
-            if (meets && !isDeleted(rows, row)) {
+            if (meets && !isTrue(rows.column(deletedColumn), row)) {
                 expect(codes.codeOf(key), since);
             } else {
                 forget(codes.find(key), since - 1);
@@ -442,8 +442,7 @@ public final class SilenceAlarm implements Alarm {
         }
     }
 
-    private static boolean isDeleted(ColumnBatch rows, int row) {
-        ColumnVector deleted = rows.column(rows.columnCount() - 1);
-        return !deleted.isNull(row) && deleted.longs[row] != 0;
+    private static boolean isTrue(ColumnVector flags, int row) {
+        return !flags.isNull(row) && flags.longs[row] != 0;
     }
 }

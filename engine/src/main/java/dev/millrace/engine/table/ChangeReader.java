@@ -17,11 +17,13 @@ final class ChangeReader {
     private final TableChange change;
     private final RowsReader reader;
     private final boolean[] wanted;
+    private final int deleted;
     private int rowsRead;
     private int nextSkip;
 
     ChangeReader(Schema schema, TableChange change) {
         this.change = change;
+        deleted = schema.deletedPlace();
         batch = new ColumnBatch(schema.types());
         reader = new RowsReader(schema.types());
         reader.reset(change.rows());
@@ -42,7 +44,7 @@ final class ChangeReader {
             }
         }
         // The reader gives a NULL the value 0, so a missing _deleted becomes FALSE.
-        batch.column(batch.columnCount() - 1).mayHaveNulls = false;
+        batch.column(deleted).mayHaveNulls = false;
         if (change.kept().length > 0) {
             complete(store);
         }

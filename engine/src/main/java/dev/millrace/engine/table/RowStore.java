@@ -6,6 +6,7 @@ import dev.millrace.records.ColumnVector;
 import dev.millrace.records.Schema;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.IntStream;
@@ -24,8 +25,10 @@ final class RowStore {
     private static final long SPREAD = 0x9E3779B97F4A7C15L;
 
     private final int[] key;
+    /** The place of {@code _deleted}. */
+    private final int deleted;
 
-    /** The last is {@code _deleted}. One is asked for after the slots are read, since its packed copy alone gets later rows. */
+    /** One is asked for after the slots are read, since its packed copy alone gets later rows. */
     private final AtomicReferenceArray<StoredColumn> columns;
 
     private final int[] replaced;
@@ -45,11 +48,13 @@ final class RowStore {
     RowStore(Schema schema, int capacity) {
         this(
                 schema.key().stream().mapToInt(Integer::intValue).toArray(),
+                schema.deletedPlace(),
                 schema.types().stream().map(type -> new StoredColumn(type, capacity)),
                 capacity);
     }
 
-    private RowStore(int[] key, Stream<StoredColumn> stored, int capacity) {
+    private RowStore(int[] key, int deleted, Stream<StoredColumn> stored, int capacity) {
+        this.deleted = deleted;
         this.key = key;
         columns = new AtomicReferenceArray<>(stored.toArray(StoredColumn[]::new));
         replaced = new int[capacity];
@@ -59,7 +64,23 @@ final class RowStore {
 
     /** The same rows in the same pages, under a larger index. */
     RowStore grownTo(int capacity) {
-        RowStore grown = new RowStore(key, columns().map(column -> column.grownTo(capacity)), capacity);
+        return over(columns().map(column -> column.grownTo(capacity)), capacity);
+    }
+
+    /** The same rows under a new index. The columns of the same type and place keep their pages, and any others are NULL. */
+    RowStore withTypes(List<ColumnType> types) {
+        int capacity = replaced.length;
+        return over(
+                IntStream.range(0, types.size())
+                        .mapToObj(place ->
+                                place < columns.length() && column(place).type() == types.get(place)
+                                        ? column(place).grownTo(capacity)
+                                        : StoredColumn.ofNulls(types.get(place), size, capacity)),
+                capacity);
+    }
+
+    private RowStore over(Stream<StoredColumn> stored, int capacity) {
+        RowStore grown = new RowStore(key, deleted, stored, capacity);
         System.arraycopy(replaced, 0, grown.replaced, 0, size);
         grown.index(size, liveRows);
         return grown;
@@ -74,7 +95,7 @@ final class RowStore {
     RowStore keeping(int[] rows, int live, int capacity) {
         pack(columns.length());
         Survivors kept = new Survivors(rows, size);
-        RowStore next = new RowStore(key, columns().map(column -> column.keeping(kept, capacity)), capacity);
+        RowStore next = new RowStore(key, deleted, columns().map(column -> column.keeping(kept, capacity)), capacity);
         for (int row = 0; row < rows.length; row++) {
             int link = replaced[rows[row]];
             next.replaced[row] = link == NONE ? NONE : Math.max(NONE, kept.rowAt(link));
@@ -138,10 +159,10 @@ final class RowStore {
         return Arrays.stream(key).mapToObj(batch::column).toArray(ColumnVector[]::new);
     }
 
-    /** Appends the selected rows, apart from those that would change nothing. Their last column has no NULL. */
+    /** Appends the selected rows, apart from those that would change nothing. Their {@code _deleted} has no NULL. */
     void append(ColumnBatch batch, int[] positions, int count) {
         ColumnVector[] keys = keyOf(batch);
-        long[] deletes = batch.column(columns.length() - 1).longs;
+        long[] deletes = batch.column(deleted).longs;
         for (int i = 0; i < count; i++) {
             int at = positions[i];
             int slot = home(keys, at);
@@ -246,7 +267,7 @@ final class RowStore {
     }
 
     private boolean isDeletion(int row) {
-        return column(columns.length() - 1).isTrue(row);
+        return column(deleted).isTrue(row);
     }
 
     private int rowIn(int slot) {

@@ -63,6 +63,20 @@ final class StoredColumn {
         longestTextBytes = shared.longestTextBytes;
     }
 
+    static StoredColumn ofNulls(ColumnType type, int rows, int capacity) {
+        StoredColumn column = new StoredColumn(type, capacity);
+        ColumnVector nothing = new ColumnBatch(List.of(type), 1).column(0);
+        nothing.setNull(0);
+        for (int row = 0; row < rows; row++) {
+            column.set(row, nothing, 0);
+        }
+        return column;
+    }
+
+    ColumnType type() {
+        return type;
+    }
+
     /** What each row takes, apart from its text. */
     static int rowBytes(ColumnType type) {
         int nullBytes = 1;

@@ -1,9 +1,13 @@
 package dev.millrace.engine.table;
 
+import dev.millrace.records.Column;
 import dev.millrace.records.ColumnBatch;
+import dev.millrace.records.ColumnType;
 import dev.millrace.records.ColumnVector;
 import dev.millrace.records.Invariants;
+import dev.millrace.records.Name;
 import dev.millrace.records.Schema;
+import dev.millrace.records.encoding.RowsReader;
 import dev.millrace.records.encoding.RowsWriter;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
@@ -23,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * A table at every instant from its {@link #horizon} on, as far as the changes that it was given go. It never changes, so
  * any thread may read it. Only the newest value of a table may be changed further, and by one thread at a time.
  *
- * <p>The batches that it hands out have the table's columns and then {@code _deleted}, and last until the action returns.
+ * <p>The batches that it hands out have all of its schema's columns, with {@code _deleted}, and last until the action returns.
  */
 public final class Table {
     private static final int LEAST_CAPACITY = 16;
@@ -94,12 +98,32 @@ public final class Table {
 
     /** As {@link #forEachRowAt}, for a reader that goes at its own pace. */
     public TableCursor rowsAt(long time) {
-        return rowsAt(time, ColumnBatch.MAX_ROWS);
+        return new TableCursor(store, store.current(endAt(time)).stream(), new ColumnBatch(schema.types()));
     }
 
-    public TableCursor rowsAt(long time, int rowsInBlock) {
+    /** The same without {@code _deleted}. */
+    public TableCursor declaredRowsAt(long time, int rowsInBlock) {
+        List<ColumnType> types =
+                schema.declaredColumns().stream().map(Column::type).toList();
         return new TableCursor(
-                store, store.current(endAt(time)).stream(), new ColumnBatch(schema.types(), rowsInBlock));
+                store,
+                store.current(endAt(time)).stream(),
+                schema.declaredPlaces(),
+                new ColumnBatch(types, rowsInBlock));
+    }
+
+    /** With those that have been replaced or deleted, and that it still has. */
+    public int storedRows() {
+        return versions.ends()[versions.newest()];
+    }
+
+    /** The same rows in a later version of its schema, whose new columns are NULL at every instant so far. Readers keep the old one. */
+    public Table withSchema(Schema later) {
+        return new Table(
+                later,
+                later.types().equals(schema.types()) ? store : store.withTypes(later.types()),
+                versions,
+                horizon);
     }
 
     /** The same object for all the values of a table that share their memory. */
@@ -137,7 +161,7 @@ public final class Table {
         Matches found = new Matches();
         while (reader.next(store)) {
             find(Long.MAX_VALUE, store.keyOf(reader.batch), reader.positions, reader.count, found);
-            long[] deletes = reader.batch.column(schema.types().size() - 1).longs;
+            long[] deletes = reader.batch.column(schema.deletedPlace()).longs;
             if (Arrays.stream(found.missed, 0, found.missedCount).anyMatch(row -> deletes[row] == 0)) {
                 return false;
             }
@@ -154,6 +178,35 @@ public final class Table {
             table = table.with(change.since(), reader.batch, reader.positions, reader.count);
         }
         return table;
+    }
+
+    /** From this instant it has the other's newest rows, and no others. That may be of an earlier version. Only what differs is a change. */
+    public Table withRowsOf(Table other, long since) {
+        Invariants.check(since >= versions.times()[versions.newest()], "a table's changes come in order");
+        Table source = other.withSchema(schema);
+        Table table = this;
+        Matches found = new Matches();
+        TableCursor own = rowsAt(Long.MAX_VALUE);
+        for (ColumnBatch block = own.next(); block.rowCount() > 0; block = own.next()) {
+            source.find(Long.MAX_VALUE, store.keyOf(block), TableCursor.EVERY_ROW, block.rowCount(), found);
+            // The order of a search depends on the size of the index, which differs from node to node.
+            Arrays.sort(found.missed, 0, found.missedCount);
+            makeDeletions(block, found.missed, found.missedCount);
+            table = table.with(since, block, found.missed, found.missedCount);
+        }
+        TableCursor theirs = source.rowsAt(Long.MAX_VALUE);
+        for (ColumnBatch block = theirs.next(); block.rowCount() > 0; block = theirs.next()) {
+            table = table.with(since, block, TableCursor.EVERY_ROW, block.rowCount());
+        }
+        return table;
+    }
+
+    private void makeDeletions(ColumnBatch block, int[] positions, int count) {
+        schema.declaredPlaces()
+                .filter(place -> !schema.key().contains(place))
+                .forEach(place -> block.column(place).setNulls(positions, count));
+        long[] deletes = block.column(schema.deletedPlace()).longs;
+        Arrays.stream(positions, 0, count).forEach(row -> deletes[row] = 1);
     }
 
     /** No instant before this one will be asked for again. The rows that only those need are freed once they are many. */
@@ -219,21 +272,36 @@ public final class Table {
         return Objects.requireNonNull(decode(schema, in, bytes -> true));
     }
 
-    /** Null as soon as what it takes, or is about to, does not fit. */
-    public static @Nullable Table decode(Schema schema, ByteReader in, LongPredicate fits) {
+    /** It has the columns that it was saved with, which may be of another version. Null as soon as what it takes, or is about to, does not fit. */
+    public static @Nullable Table decode(Schema known, ByteReader in, LongPredicate fits) {
         int rows = (int) in.getUnsigned();
+        long horizon = in.getSigned();
+        in.getUnsigned();
+        TableChange change = in.remaining() > 0 ? CHANGE.read(in) : null;
+        Schema schema = change == null || change.rows().length() == 0
+                ? known
+                : versionWith(RowsReader.typesOf(change.rows()), known);
         if (!fits.test(capacityFor(rows, schema) * TableSizes.rowBytes(schema))) {
             return null;
         }
-        Table table = withRoomFor(rows, schema, in.getSigned());
-        in.getUnsigned();
-        while (in.remaining() > 0) {
-            table = table.with(CHANGE.read(in));
+        Table table = withRoomFor(rows, schema, horizon);
+        for (; change != null; change = in.remaining() > 0 ? CHANGE.read(in) : null) {
+            table = table.with(change);
             if (!fits.test(table.retainedBytes())) {
                 return null;
             }
         }
         return table;
+    }
+
+    /** A saved table does not name its columns. */
+    private static Schema versionWith(List<ColumnType> types, Schema known) {
+        Schema schema = types.equals(known.types()) ? known : known.asOf(0);
+        while (schema.columns().size() < types.size()) {
+            int place = schema.columns().size();
+            schema = schema.plus(new Column(Name.internal("column " + place), types.get(place)));
+        }
+        return schema;
     }
 
     /** Finds the selected keys as of an instant. */

@@ -4,7 +4,7 @@ import dev.millrace.engine.LoggedRows;
 import dev.millrace.records.wire.Bytes;
 
 /**
- * Rows that are written to a table, in order. Each replaces the row with its key or, if its last column is TRUE, deletes it.
+ * Rows that are written to a table, in order. Each replaces the row with its key or, if its {@code _deleted} is TRUE, deletes it.
  *
  * @param since the records accepted at or after this instant see it
  * @param skipped as in {@link LoggedRows}

@@ -13,8 +13,15 @@ public final class TableCursor {
     private final PrimitiveIterator.OfInt storedRows;
     private final ColumnBatch batch;
     private final int[] rows;
+    private final int[] columns;
 
     TableCursor(RowStore store, IntStream storedRows, ColumnBatch batch) {
+        this(store, storedRows, IntStream.range(0, batch.columnCount()), batch);
+    }
+
+    /** The batch has only these of the store's columns. */
+    TableCursor(RowStore store, IntStream storedRows, IntStream columns, ColumnBatch batch) {
+        this.columns = columns.toArray();
         this.store = store;
         this.storedRows = storedRows.iterator();
         this.batch = batch;
@@ -30,7 +37,7 @@ public final class TableCursor {
         batch.clear();
         batch.setRowCount(count);
         for (int column = 0; column < batch.columnCount(); column++) {
-            store.column(column).gather(rows, EVERY_ROW, count, batch.column(column));
+            store.column(columns[column]).gather(rows, EVERY_ROW, count, batch.column(column));
         }
         return batch;
     }

@@ -16,9 +16,11 @@ final class StreamEndpoints {
 
     record WatermarkReply(String column, boolean followsData, long delayMs, long maxAheadMs, long maxJumpMs) {}
 
+    /** A table's later columns are apart, since the clients of earlier releases take its last column for {@code _deleted}. */
     record StreamReply(
             String name,
             List<ColumnReply> columns,
+            @Nullable List<ColumnReply> addedColumns,
             String unknownFields,
             long retentionMs,
             String priority,
@@ -87,9 +89,11 @@ final class StreamEndpoints {
                 .map(column -> columns.get(column).name())
                 .toList();
         Watermark rule = stream.schema().watermark();
+        int first = stream.schema().isTable() ? stream.schema().widthAt(0) : columns.size();
         return new StreamReply(
                 stream.name().written(),
-                columns,
+                columns.subList(0, first),
+                first == columns.size() ? null : columns.subList(first, columns.size()),
                 unknownFields,
                 stream.retentionMs(),
                 stream.priority().wireName(),

@@ -33,6 +33,9 @@ public final class Workload {
     /** Only seeds from this on draw sinks of many alarms, and alarms with labels. */
     public static final long FIRST_SEED_OF_MANY = 6_000_000;
 
+    /** Seeds from this on always have the table, add columns to it and replace its rows. */
+    public static final long FIRST_RESHAPING_SEED = 7_000_000;
+
     private static final int MOST_LABELLED_ALARMS = 10;
 
     private final Fleet fleet;
@@ -80,8 +83,8 @@ public final class Workload {
             long retentionMs = expires && dice.chance(0.8) ? drawShortRetentionMs() : StreamSpec.DEFAULT_RETENTION_MS;
             history.streams.add(new StreamSpec("s" + i, retentionMs));
         }
-        hasTable = dice.chance(0.5);
-        switcher = new Switcher(fleet, history);
+        hasTable = dice.chance(0.5) || world.seed() >= FIRST_RESHAPING_SEED;
+        switcher = new Switcher(fleet, history, world.seed() >= FIRST_RESHAPING_SEED);
         modestStreams = List.copyOf(history.streams);
         layerer = new Layerer(fleet, history, definer, modestStreams);
         queries = new QueryMaker(

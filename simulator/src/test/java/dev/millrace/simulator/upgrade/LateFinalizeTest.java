@@ -79,6 +79,17 @@ final class LateFinalizeTest {
         statements.forEach(sql -> site.await(site.as(Site.ADMIN).sql(sql, null)));
     }
 
+    @Test
+    void changesToAWholeTableWaitForIt() {
+        site.await(site.as(Site.ADMIN).sql("CREATE TABLE fresh (m INT PRIMARY KEY)", null));
+        List<String> statements = List.of("ALTER TABLE fresh ADD COLUMN v INT", "ALTER TABLE fresh BEGIN REPLACE");
+        statements.forEach(sql -> assertThatThrownBy(
+                        () -> site.await(site.as(Site.ADMIN).sql(sql, null)))
+                .hasMessageContaining("needs 'millrace upgrade finalize' first"));
+        assertStaysAtLevelEightUntilAskedAgain();
+        statements.forEach(sql -> site.await(site.as(Site.ADMIN).sql(sql, null)));
+    }
+
     private void assertStaysAtLevelEightUntilAskedAgain() {
         world.runFor(20_000);
         assertThat(site.await(site.as(Site.ADMIN).upgradeStatus()).level()).isEqualTo(8);

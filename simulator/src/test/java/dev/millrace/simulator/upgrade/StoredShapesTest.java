@@ -65,7 +65,7 @@ final class StoredShapesTest {
             engine.table.TableChange
             engine.window.ShardCheckpoint
             sql.plan.Derivation
-            sql.plan.LabelledPlan
+            sql.plan.NotedPlan
             sql.plan.ResultSchema$Summed
             sql.plan.StoredPlan
             sql.plan.ZoneHistory

@@ -30,7 +30,7 @@ public record StoredPlan(
     }
 
     public static StoredPlan decode(byte[] bytes) {
-        return LabelledPlan.decode(bytes).plan();
+        return NotedPlan.decode(bytes).plan();
     }
 
     public byte[] encode() {

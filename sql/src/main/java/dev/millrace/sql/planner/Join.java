@@ -110,7 +110,7 @@ final class Join {
         }
         conjuncts.addAll(conditions);
         if (conjuncts.stream().noneMatch(this::needsRow)) {
-            Expr deleted = lookUp(schema.columns().size() - 1);
+            Expr deleted = lookUp(schema.deletedPlace());
             conjuncts.add(Comparisons.compare(Operator.EQUAL, deleted, Literals.FALSE, syntax.start));
         }
     }

@@ -66,6 +66,7 @@ public final class RequestPlanner {
     private final Set<String> cascadedKeys = new HashSet<>();
     private final PlanBudget budget = new PlanBudget();
     private boolean hasBackfill;
+    private boolean replacesRows;
     private int streamsCreated;
     private int queriesCreated;
     private int queriesDropped;
@@ -126,7 +127,14 @@ public final class RequestPlanner {
                     statement.start,
                     "SHOW, DESCRIBE and EXPLAIN cannot share a request with a change; send them by themselves");
         }
-        if (statement instanceof AskContext ask) {
+        replacesRows |= statement instanceof SqlParser.ReplaceRowsContext;
+        if (replacesRows && statements > 1) {
+            throw SqlErrors.bad(
+                    statement.start, "BEGIN, COMMIT and ROLLBACK REPLACE cannot share a request; send each by itself");
+        } else if (statement instanceof SqlParser.ReplaceRowsContext replace) {
+            streams.onlyTableOf(replace.name());
+            return TablePlanner.plan(replace);
+        } else if (statement instanceof AskContext ask) {
             checkCount(inquiries, Limits.INQUIRIES, "SHOW, DESCRIBE and EXPLAIN statements", ask.start);
             return new Statement.Ask(ask.start.getLine(), Inquiries.read(ask.inquiry(), this::explain));
         } else if (statement instanceof AlterStreamContext alter) {
@@ -144,7 +152,7 @@ public final class RequestPlanner {
         } else if (statement instanceof CreateTableContext create) {
             checkCount(++streamsCreated, Limits.STREAMS, "streams", create.start);
             Statement.CreateStream table = TablePlanner.plan(create, text);
-            streams.put(table.name(), table.schema());
+            putCreated(table.name(), table.schema());
             return table;
         } else if (statement instanceof WriteRowsContext rows) {
             NameContext table = RowsPlanner.tableOf(rows.write());
@@ -217,18 +225,25 @@ public final class RequestPlanner {
                 0,
                 List.of(),
                 WatermarkPlanner.plan(create.watermark(), columns, settings));
-        StreamColumns existing = streams.find(name);
-        // A repeated CREATE leaves the stream the columns that it has been given since.
-        if (existing == null || !existing.schema().asOf(0).equals(schema)) {
-            streams.put(name, schema);
-        }
+        putCreated(name, schema);
         return new Statement.CreateStream(
                 name, create.start.getLine(), text, schema, settings.retentionMs(), settings.priority());
     }
 
+    /** A repeated CREATE leaves a stream or table the columns that it has been given since. */
+    private void putCreated(Name name, Schema schema) {
+        StreamColumns existing = streams.find(name);
+        if (existing == null || !existing.schema().asOf(0).equals(schema)) {
+            streams.put(name, schema);
+        }
+    }
+
     private Statement alterStream(AlterStreamContext context) {
-        Statement.AlterStream alter =
-                StreamChanges.alter(context, streams.columnsOf(context.name()).schema());
+        Statement.AlterStream alter = StreamChanges.alter(
+                context,
+                context.TABLE() != null
+                        ? streams.onlyTableOf(context.name())
+                        : streams.columnsOf(context.name()).schema());
         streams.put(alter.name(), alter.after());
         return alter;
     }

@@ -68,7 +68,7 @@ final class RowsPlanner {
         } else if (write instanceof UpdateContext update) {
             kept = update(update);
         } else {
-            writeEach(((DeleteContext) write).where, Map.of(schema.columns().size() - 1, Literals.TRUE), write.start);
+            writeEach(((DeleteContext) write).where, Map.of(schema.deletedPlace(), Literals.TRUE), write.start);
         }
         EncodedRows encoded = rows.finish();
         budget.chargeRows(encoded, write.start);
@@ -87,9 +87,8 @@ final class RowsPlanner {
     }
 
     private void upsert(UpsertContext upsert) {
-        List<Integer> columns = upsert.columns.isEmpty()
-                ? IntStream.range(0, schema.declaredColumns().size()).boxed().toList()
-                : columnsOf(upsert.columns);
+        List<Integer> columns =
+                upsert.columns.isEmpty() ? schema.declaredPlaces().boxed().toList() : columnsOf(upsert.columns);
         for (TupleContext tuple : upsert.tuple()) {
             List<ConditionContext> values = tuple.condition();
             if (values.size() != columns.size()) {

@@ -12,7 +12,7 @@ import dev.millrace.sql.syntax.SqlParser.ColumnContext;
 import dev.millrace.sql.syntax.Tokens;
 import java.util.List;
 
-/** Plans ALTER STREAM. */
+/** Plans ALTER STREAM and ALTER TABLE. */
 final class StreamChanges {
     private StreamChanges() {}
 
@@ -26,14 +26,17 @@ final class StreamChanges {
                             || other.name().written().equals(column.name().written()))
                     .findAny()
                     .orElse(null);
-            if (namesake == null) {
+            if (schema.isTable() && Schema.DELETED.equals(namesake)) {
+                throw SqlErrors.bad(declaration.start, TablePlanner.DELETED_IS_BUILT_IN);
+            } else if (namesake == null) {
                 RequestPlanner.checkCount(schema.columns().size() + 1, Limits.COLUMNS, "columns", declaration.start);
                 schema = schema.plus(column);
             } else if (!namesake.equals(column)) {
                 throw SqlErrors.at(
                         declaration.start,
                         ErrorCode.NAME_IN_USE,
-                        "the stream already has the column " + namesake.name().sql() + " " + namesake.type());
+                        "the " + (schema.isTable() ? "table" : "stream") + " already has the column "
+                                + namesake.name().sql() + " " + namesake.type());
             }
         }
         return new Statement.AlterStream(Tokens.name(alter.name()), alter.start.getLine(), before, schema);

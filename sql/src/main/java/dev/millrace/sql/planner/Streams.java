@@ -57,6 +57,17 @@ final class Streams {
         return columns.schema();
     }
 
+    /** For ALTER TABLE. */
+    Schema onlyTableOf(NameContext tableName) {
+        Schema schema = tableOf(tableName);
+        if (!schema.isTable()) {
+            throw SqlErrors.bad(
+                    tableName.start,
+                    SqlErrors.quote(Tokens.name(tableName).written()) + " is a stream, and not a table");
+        }
+        return schema;
+    }
+
     StreamColumns columnsOf(NameContext streamName) {
         Name stream = Tokens.name(streamName);
         StreamColumns columns = find(stream);
@@ -71,7 +82,7 @@ final class Streams {
             throw SqlErrors.bad(
                     streamName.start,
                     SqlErrors.quote(stream.written())
-                            + " is a table: it can be joined to a stream, but not queried alone or altered");
+                            + " is a table: it can be joined to a stream, but not queried alone, and only ALTER TABLE alters it");
         }
         return columns;
     }

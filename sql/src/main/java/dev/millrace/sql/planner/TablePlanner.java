@@ -5,16 +5,21 @@ import dev.millrace.records.ColumnType;
 import dev.millrace.records.Limits;
 import dev.millrace.records.Schema;
 import dev.millrace.sql.Statement;
+import dev.millrace.sql.Statement.ReplaceRows.Step;
 import dev.millrace.sql.syntax.SqlErrors;
 import dev.millrace.sql.syntax.SqlParser.CreateTableContext;
 import dev.millrace.sql.syntax.SqlParser.NameContext;
+import dev.millrace.sql.syntax.SqlParser.ReplaceRowsContext;
 import dev.millrace.sql.syntax.SqlParser.TableColumnContext;
 import dev.millrace.sql.syntax.Tokens;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
-/** Plans CREATE TABLE, which makes a stream of changes with a key. */
+/** Plans CREATE TABLE, which makes a stream of changes with a key, and the replacement of its rows. */
 final class TablePlanner {
+    static final String DELETED_IS_BUILT_IN = "_deleted is built in, so a table cannot declare it";
+
     private TablePlanner() {}
 
     static Statement.CreateStream plan(CreateTableContext create, String text) {
@@ -23,7 +28,7 @@ final class TablePlanner {
         RequestPlanner.checkCount(columns.size(), Limits.COLUMNS - 1, "columns", create.start);
         Schema declared = new Schema(columns, false);
         if (declared.indexOf(Schema.DELETED.name()) >= 0) {
-            throw SqlErrors.bad(create.start, "_deleted is built in, so a table cannot declare it");
+            throw SqlErrors.bad(create.start, DELETED_IS_BUILT_IN);
         }
         Settings settings = Settings.ofStream(create.settings());
         Schema schema = Schema.ofTable(columns, settings.ignoresUnknownFields(), keyOf(create, declared));
@@ -34,6 +39,22 @@ final class TablePlanner {
                 schema,
                 settings.retentionMs(),
                 settings.priority());
+    }
+
+    static Statement.ReplaceRows plan(ReplaceRowsContext replace) {
+        Step step = Arrays.stream(Step.values())
+                .filter(each -> each.name().equals(Tokens.keyword(replace.step)))
+                .filter(each -> (each == Step.BEGIN) == (replace.staged == null))
+                .findAny()
+                .orElseThrow(
+                        () -> SqlErrors.bad(
+                                replace.step,
+                                "write BEGIN REPLACE, and then COMMIT REPLACE or ROLLBACK REPLACE with the 'name' that it gave"));
+        return new Statement.ReplaceRows(
+                Tokens.name(replace.name()),
+                replace.start.getLine(),
+                step,
+                replace.staged == null ? "" : Tokens.unquote(replace.staged));
     }
 
     private static List<Integer> keyOf(CreateTableContext create, Schema declared) {

@@ -32,6 +32,7 @@ public record RuleSet(boolean prunes, boolean isDryRun, Afresh afresh, List<Rule
             Map.entry(List.of(SqlLexer.CREATE, SqlLexer.ALARM), Rule.Kind.QUERY),
             Map.entry(List.of(SqlLexer.CREATE, SqlLexer.SINK), Rule.Kind.SINK),
             Map.entry(List.of(SqlLexer.ALTER, SqlLexer.STREAM), Rule.Kind.STREAM_CHANGE),
+            Map.entry(List.of(SqlLexer.ALTER, SqlLexer.TABLE), Rule.Kind.STREAM_CHANGE),
             Map.entry(List.of(SqlLexer.ALTER, SqlLexer.QUERY), Rule.Kind.OWNER),
             Map.entry(List.of(SqlLexer.ALTER, SqlLexer.ALARM), Rule.Kind.OWNER),
             Map.entry(List.of(SqlLexer.ALTER, SqlLexer.SINK), Rule.Kind.SINK_ORDER),

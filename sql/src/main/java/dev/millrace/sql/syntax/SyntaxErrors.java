@@ -67,7 +67,7 @@ final class SyntaxErrors {
             return SqlErrors.bad(
                     found,
                     "a statement starts with CREATE STREAM, CREATE QUERY, ALTER STREAM, DROP STREAM, DROP QUERY,"
-                            + " CREATE TABLE, INSERT, UPDATE, DELETE, DROP TABLE, CREATE ALARM, CREATE SINK, SHOW, DESCRIBE or EXPLAIN");
+                            + " CREATE TABLE, ALTER TABLE, INSERT, UPDATE, DELETE, DROP TABLE, CREATE ALARM, CREATE SINK, SHOW, DESCRIBE or EXPLAIN");
         }
         if (isOfSink(IntStream.range(0, Math.min(4, found.getTokenIndex()))
                 .mapToObj(tokens::get)

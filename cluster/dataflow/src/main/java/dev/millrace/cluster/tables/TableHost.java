@@ -22,6 +22,7 @@ import dev.millrace.engine.table.Table;
 import dev.millrace.engine.table.Tables;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
+import dev.millrace.records.Name;
 import dev.millrace.records.wire.Bytes;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -63,10 +64,11 @@ public final class TableHost implements Ticks.Listener, TableSource {
         held = memory.newHolding();
         readers = new TableReaders(ticks);
         log.findKeysIn(this::addsNoKey);
-        context = new TableReplica.Context(environment, ticks, log.history(), log.batches(), messenger, () -> {
-            measure();
-            List.copyOf(listeners).forEach(Runnable::run);
-        });
+        context = new TableReplica.Context(
+                environment, ticks, log.history(), log.batches(), messenger, replicas::get, () -> {
+                    measure();
+                    List.copyOf(listeners).forEach(Runnable::run);
+                });
         messenger.answer(TableReplica.TableRequest.class, Piece.class, (from, request, reply) -> {
             TableReplica replica = replicas.get(request.tableId());
             if (replica == null) {
@@ -210,6 +212,13 @@ public final class TableHost implements Ticks.Listener, TableSource {
     /** About what the tables will take once they have every change that is in the log. */
     public long loggedBytes() {
         return replicas.values().stream().mapToLong(TableReplica::loggedBytes).sum();
+    }
+
+    /** This node's copy, however far it has come, if there is such a table. */
+    public @Nullable Table held(Name table) {
+        StreamInfo stream = view.catalog().stream(table);
+        TableReplica replica = stream == null ? null : replicas.get(stream.id());
+        return replica == null ? null : replica.table();
     }
 
     private boolean addsNoKey(int tableId, Bytes rows) {

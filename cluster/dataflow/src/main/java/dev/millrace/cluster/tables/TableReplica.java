@@ -18,14 +18,16 @@ import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.TableInfo;
 import dev.millrace.cluster.view.Tick;
 import dev.millrace.engine.table.Table;
-import dev.millrace.engine.table.TableChange;
 import dev.millrace.engine.table.TableSizes;
+import dev.millrace.records.Schema;
 import dev.millrace.records.wire.Bytes;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TableReplica {
     private static final long RETRY_MS = 200;
+    private static final long AWAIT_STAGED_MS = 5;
 
     /** Each try that fails costs a full collection. */
     private static final long NO_MEMORY_RETRY_MS = 2000;
@@ -62,6 +65,7 @@ final class TableReplica {
             TickHistory history,
             BatchSource batches,
             Messenger messenger,
+            IntFunction<@Nullable TableReplica> replicas,
             Runnable onProgress) {}
 
     private final Context node;
@@ -71,7 +75,6 @@ final class TableReplica {
     private final TableSaver saver;
     private final TableHistory history;
     private final WorkQueue writer;
-    private final long rowBytes;
     private final Position beginning;
     private volatile Table table;
     private Position through;
@@ -109,19 +112,32 @@ final class TableReplica {
         this.node = node;
         view = node.ticks().view();
         stream = view.catalog().stream(info.id());
-        table = Table.empty(stream.schema());
+        table = Table.empty(schema());
         through = beginning = new Position(info.createdByTick() - 1, stream.createdAt() - 1);
         room = new LoadRoom(memory());
         saver = new TableSaver(node.environment(), info.id(), through.time(), room);
         history = new TableHistory(node.ticks(), stream);
         writer = node.environment().newCpuQueue();
         movedAtMs = nowMs();
-        rowBytes = TableSizes.rowBytes(stream.schema());
         readOwn();
     }
 
+    /** As the view has it. The table takes these columns in its next step, and they are NULL at every earlier instant. */
+    private Schema schema() {
+        return view.catalog().stream(stream.id()).schema();
+    }
+
+    private long rowBytes() {
+        return TableSizes.rowBytes(schema());
+    }
+
+    /** A saved copy may be ahead of the view, and have columns that this node has yet to hear of. */
+    private boolean lacksColumns() {
+        return through.tickIndex() <= view.tickIndex() && !table.schema().equals(schema());
+    }
+
     private void readOwn() {
-        saver.read(stream.schema(), saved -> {
+        saver.read(schema(), saved -> {
             isUnread = saved == null && room.neededBytes() > 0;
             if (isUnread) {
                 restFor(NO_MEMORY_RETRY_MS);
@@ -136,7 +152,9 @@ final class TableReplica {
     /** Null unless it has every change through the tick, and still has the instant. */
     @Nullable
     Table asOf(long tickIndex, long time) {
-        return through.tickIndex() >= tickIndex && table.horizon() <= time && !isOfALostEnd() ? table : null;
+        return through.tickIndex() >= tickIndex && table.horizon() <= time && !isOfALostEnd() && !lacksColumns()
+                ? table
+                : null;
     }
 
     /** Whether this earlier value's memory is still the replica's own. Safe from any thread. */
@@ -146,6 +164,10 @@ final class TableReplica {
 
     boolean hasEveryKeyOf(Bytes rows) {
         return table.hasEveryKeyOf(rows);
+    }
+
+    Table table() {
+        return table;
     }
 
     long lagMs() {
@@ -160,7 +182,7 @@ final class TableReplica {
     long loggedBytes() {
         TableStep rest = new TableStep(stream.id());
         recentTicks().forEach(rest::add);
-        return table.retainedBytes() + rest.rowCount() * rowBytes;
+        return table.retainedBytes() + rest.rowCount() * rowBytes();
     }
 
     /** Whether it has long tried in vain to get further. One that is only slow to load has not. */
@@ -225,7 +247,7 @@ final class TableReplica {
             return;
         }
         if (isOfALostEnd()) {
-            table = Table.empty(stream.schema());
+            table = Table.empty(schema());
             moveTo(beginning);
             saver.disown(beginning.time());
         }
@@ -265,7 +287,7 @@ final class TableReplica {
                 node.messenger(),
                 peers.get(0),
                 saver.orderFor(
-                        stream.schema(),
+                        schema(),
                         wanted -> new TableRequest(stream.id(), cutTime, wanted),
                         this::letGo,
                         () -> !stopped),
@@ -283,7 +305,7 @@ final class TableReplica {
 
     /** The heap may have no room for two copies. This one is behind the cut, so nothing reads it. */
     private void letGo() {
-        table = Table.empty(stream.schema());
+        table = Table.empty(schema());
         through = beginning;
         isUnread = true;
         isBrokenOff = false;
@@ -336,19 +358,27 @@ final class TableReplica {
         TableStep step = new TableStep(stream.id());
         for (Tick tick : ticks) {
             // History may run ahead of the view, which then does not know the holders of its batches.
-            if (step.rowCount() < Math.min(ROWS_IN_STEP, BYTES_IN_STEP / rowBytes)
-                    && tick.index() <= view.tickIndex()) {
-                step.add(tick);
+            if (step.rowCount() >= Math.min(ROWS_IN_STEP, BYTES_IN_STEP / rowBytes())
+                    || tick.index() > view.tickIndex()) {
+                break;
             }
+            int awaited = step.findStaged(tick, id -> stagedThrough(id, tick));
+            if (awaited >= 0 && tick.index() == through.tickIndex() + 1) {
+                awaitStaged(awaited);
+                return;
+            } else if (awaited >= 0) {
+                break;
+            }
+            step.add(tick);
         }
         long horizon = history.horizonOf(table, through.time(), isPressed());
         boolean frees = history.frees(table, horizon, isPressed());
-        if (step.isEmpty() && !frees && !isBrokenOff) {
+        if (step.isEmpty() && !frees && !isBrokenOff && !lacksColumns()) {
             moveTo(step.through());
             return;
         }
         busy = true;
-        long bytes = step.rowCount() * rowBytes;
+        long bytes = step.rowCount() * rowBytes();
         unfitBytes = wouldEndNode(step.rowCount()) ? bytes : 0;
         if (unfitBytes > 0) {
             rest();
@@ -358,12 +388,28 @@ final class TableReplica {
         step.load(node.batches(), loaded -> apply(loaded, step.rowCount(), horizon, frees), this::onLogFailed);
     }
 
+    private @Nullable Table stagedThrough(int id, Tick tick) {
+        TableReplica staged = node.replicas().apply(id);
+        return staged == null ? null : staged.asOf(tick.index(), Long.MAX_VALUE);
+    }
+
+    /** One that is gone has been cut, so other nodes have saved this table with its rows. */
+    private void awaitStaged(int id) {
+        TableReplica staged = node.replicas().apply(id);
+        busy = true;
+        if (staged == null || staged.isStuck()) {
+            onLogFailed();
+        } else {
+            node.environment().loop().schedule(AWAIT_STAGED_MS, this::resume);
+        }
+    }
+
     /**
      * Only what fits is let in, but this heap may be smaller than it was, and release 0.2.0 let in anything. The table then waits,
      * and the node goes on.
      */
     private boolean wouldEndNode(long rows) {
-        long peakBytes = memory().usedBytes() + rows * rowBytes + table.copyBytesFor(rows);
+        long peakBytes = memory().usedBytes() + rows * rowBytes() + table.copyBytesFor(rows);
         return rows > 0 && (peakBytes > MOST_SHARES_AT_PEAK * memory().mostBytes() || !room.fits(0));
     }
 
@@ -385,7 +431,8 @@ final class TableReplica {
         Supplier<Table> start = isBrokenOff
                 ? () -> before.forgettingBefore(horizon, false).rebuilt(Math.toIntExact(rows))
                 : () -> before.forgettingBefore(horizon, frees);
-        Supplier<Table> change = () -> applied(start.get(), loaded.changes());
+        Schema schema = schema();
+        Supplier<Table> change = () -> applied(start.get().withSchema(schema), loaded.changes());
         writer.<@Nullable Table>submit(() -> LargeArrays.tryToMake("a table's change", change), changed -> {
             isBrokenOff = changed == null;
             if (changed == null) {
@@ -418,10 +465,10 @@ final class TableReplica {
                 });
     }
 
-    private static Table applied(Table before, List<TableChange> changes) {
+    private static Table applied(Table before, List<UnaryOperator<Table>> changes) {
         Table table = before;
-        for (TableChange change : changes) {
-            table = table.with(change);
+        for (UnaryOperator<Table> change : changes) {
+            table = change.apply(table);
         }
         return table;
     }

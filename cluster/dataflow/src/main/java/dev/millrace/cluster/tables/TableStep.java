@@ -6,14 +6,19 @@ import dev.millrace.cluster.log.batches.BatchSource;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.Tick;
 import dev.millrace.cluster.view.TickBatch;
+import dev.millrace.engine.table.Table;
 import dev.millrace.engine.table.TableChange;
 import dev.millrace.records.encoding.RowsReader;
 import dev.millrace.records.wire.Bytes;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** What some consecutive ticks do to one table. */
@@ -25,17 +30,21 @@ final class TableStep {
 
     private static final int CHANGES_IN_WAVE = 4;
 
-    /** A change whose rows are in its tick, or else in a batch that has yet to be fetched. */
-    private record Entry(TableChange change, @Nullable BatchRef batch) {}
+    /** A change whose rows are in its tick, in a batch that has yet to be fetched, or in a staged table. */
+    private record Entry(
+            TableChange change,
+            @Nullable BatchRef batch,
+            @Nullable Table staged) {}
 
     /** Ticks that are fetched together, and where they end. */
     private record Wave(List<Entry> entries, Position through) {}
 
     /** The changes of its first ticks, if not of all. */
-    record Loaded(List<TableChange> changes, long bytes, Position through) {}
+    record Loaded(List<UnaryOperator<Table>> changes, long bytes, Position through) {}
 
     private final int tableId;
     private final List<Wave> waves = new ArrayList<>();
+    private final Map<Integer, Table> stagedById = new HashMap<>();
     private List<Entry> entries = new ArrayList<>();
     private Position through = new Position(0, 0);
     private long rowCount;
@@ -44,20 +53,39 @@ final class TableStep {
         this.tableId = tableId;
     }
 
+    /** Call it before a tick is added that is to be loaded. Gives the id of a staged table whose rows it needs and cannot have yet, or -1. */
+    int findStaged(Tick tick, IntFunction<@Nullable Table> find) {
+        for (Change change : tick.changes()) {
+            if (change instanceof Change.RowsReplaced replaced && replaced.tableId() == tableId) {
+                Table staged = find.apply(replaced.stagedId());
+                if (staged == null) {
+                    return replaced.stagedId();
+                }
+                stagedById.put(replaced.stagedId(), staged);
+            }
+        }
+        return -1;
+    }
+
     void add(Tick tick) {
         for (int position = 0; position < tick.batches().size(); position++) {
             TickBatch batch = tick.batches().get(position);
             if (batch.streamId() == tableId && batch.rowCount() > 0) {
                 entries.add(new Entry(
                         new TableChange(tick.time(), Bytes.EMPTY, batch.skipped(), NONE),
-                        new BatchRef(tick.index(), position, tick.acceptedAt(), batch)));
+                        new BatchRef(tick.index(), position, tick.acceptedAt(), batch),
+                        null));
                 rowCount += batch.rowCount();
             }
         }
         for (Change change : tick.changes()) {
             if (change instanceof Change.RowsWritten written && written.tableId() == tableId) {
-                entries.add(new Entry(new TableChange(tick.time(), written.rows(), NONE, written.kept()), null));
+                entries.add(new Entry(new TableChange(tick.time(), written.rows(), NONE, written.kept()), null, null));
                 rowCount += RowsReader.countRows(written.rows());
+            } else if (change instanceof Change.RowsReplaced replaced && replaced.tableId() == tableId) {
+                Table staged = stagedById.get(replaced.stagedId());
+                entries.add(new Entry(TableChange.of(tick.time(), Bytes.EMPTY), null, staged));
+                rowCount += staged == null ? replaced.mostRows() : staged.rowCountAt(Long.MAX_VALUE);
             }
         }
         through = new Position(tick.index(), tick.time());
@@ -96,7 +124,13 @@ final class TableStep {
                 source,
                 batches -> {
                     List<TableChange> changes = changesOf(wave.entries(), batches);
-                    before.changes().addAll(changes);
+                    for (int at = 0; at < changes.size(); at++) {
+                        TableChange change = changes.get(at);
+                        Table staged = wave.entries().get(at).staged();
+                        before.changes()
+                                .add(table ->
+                                        staged == null ? table.with(change) : table.withRowsOf(staged, change.since()));
+                    }
                     long bytes = changes.stream()
                             .mapToLong(change -> change.rows().length())
                             .sum();

@@ -12,9 +12,9 @@ import java.util.function.BooleanSupplier;
 public record TableVersion(Table table, long time, BooleanSupplier isKept) {
     private static final int VALUES_IN_BLOCK = 2048;
 
-    /** Its blocks are small, since a reader may keep one for long. */
+    /** Its blocks have only the declared columns. They are small, since a reader may keep one for long. */
     public TableCursor rows() {
-        return table.rowsAt(
+        return table.declaredRowsAt(
                 time, Math.max(1, VALUES_IN_BLOCK / table.schema().types().size()));
     }
 

@@ -290,6 +290,7 @@ public final class SequencerState {
         proposal.decisions().forEach(decisions::accept);
         registry.finishMoves(lastTime, this::make);
         derived.dropUnread(changes);
+        registry.expireStagedTables(lastTime, this::make);
         if (view.follows(Edition.NINTH)) {
             producers.retireIdle(time, view.running());
         } else {

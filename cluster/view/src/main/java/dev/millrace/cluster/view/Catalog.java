@@ -410,9 +410,11 @@ public final class Catalog {
         return unused;
     }
 
-    /** Otherwise the cut could never pass a table whose every copy is gone. */
+    /** Otherwise the cut could never pass a table whose every copy is gone. A staged one stays while its table does, which may have yet to take its rows. */
     void giveUpDroppedTables() {
-        tables.replaceAll((id, table) -> table.givenUpIfDropped());
+        tables.replaceAll((id, table) -> Staging.isStaged(stream(id)) && isLive(Staging.targetOf(stream(id)))
+                ? table
+                : table.givenUpIfDropped());
     }
 
     void put(TableInfo table) {

@@ -125,7 +125,8 @@ public sealed interface Change
                 Change.SinkWatched,
                 Change.BranchesMoved,
                 Change.AlarmsShelved,
-                Change.RobbedChanged {
+                Change.RobbedChanged,
+                Change.RowsReplaced {
     /** Up to the tick with this time, the log is judged by the edition before. In a new cluster that is the first tick. */
     interface NewRules {
         Edition edition();
@@ -204,6 +205,13 @@ public sealed interface Change
 
     /** What one SQL statement writes to a table. It is no part of the view: every node's copy of the table takes it. */
     record RowsWritten(int tableId, Bytes rows, int[] kept) implements Change {}
+
+    /**
+     * From this tick the table has the rows of a {@linkplain Staging staged} one, and no others. It too is no part of the view. From level 9.
+     *
+     * @param mostRows how many records that one has taken
+     */
+    record RowsReplaced(int tableId, int stagedId, long mostRows) implements Change {}
 
     /** The stream has taken rows with these stamps, too far ahead to move its watermark. */
     record StampsUnbelieved(int streamId, List<MissedRows.Stretch> stamps) implements Change, OfStream {}

@@ -33,7 +33,8 @@ public sealed interface Definition
                 Definition.OfPlan,
                 Definition.OfRetention,
                 Definition.OfBackfill,
-                Definition.OfIdleAction {
+                Definition.OfIdleAction,
+                Definition.OfReplacement {
     static int checksumOf(Schema schema) {
         return Codec.of(Schema.class).encode(schema).checksum();
     }
@@ -112,6 +113,9 @@ public sealed interface Definition
 
     /** An order that met no key when its node asked. The sequencer says so in its result, which a repeat then gets too. From the eighth edition. */
     record OfIdleAction(Statement.HandleAlarm statement) implements Definition {}
+
+    /** From the ninth edition. */
+    record OfReplacement(Statement.ReplaceRows statement) implements Definition {}
 
     record OfSink(Statement.CreateSink statement) implements Definition {}
 

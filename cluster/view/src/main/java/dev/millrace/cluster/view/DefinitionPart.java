@@ -57,6 +57,7 @@ final class DefinitionPart implements ViewPart {
         changes.on(Change.TableChanged.class, changed -> catalog.put(changed.table()));
         changes.on(Change.LossAccepted.class, accepted -> catalog.giveUpDroppedTables());
         changes.ignore(Change.RowsWritten.class);
+        changes.ignore(Change.RowsReplaced.class);
     }
 
     private void declareQueries(Cases<Change> changes) {

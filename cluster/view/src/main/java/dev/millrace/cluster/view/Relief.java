@@ -1,6 +1,7 @@
 package dev.millrace.cluster.view;
 
 import dev.millrace.records.Name;
+import dev.millrace.sql.Statement;
 import java.util.List;
 
 /** What a request can do for full disks, and so how long it is let into the log as they fill. */
@@ -38,6 +39,9 @@ public enum Relief {
             frees = view.catalog().lives(purge.statement().name()).stream()
                     .anyMatch(life ->
                             view.purges().through(life.id()) < Math.min(life.endsAt(), view.time() - PURGED_LATELY_MS));
+        } else if (statement instanceof Definition.OfReplacement end
+                && end.statement().step() == Statement.ReplaceRows.Step.ROLLBACK) {
+            frees = view.catalog().findStream(end.statement().staged()) != null;
         } else if (statement instanceof Definition.OfAction
                 || statement instanceof Definition.OfIdleAction
                 || statement instanceof Definition.OfSinkOrder

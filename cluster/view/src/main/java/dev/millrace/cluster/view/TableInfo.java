@@ -9,7 +9,8 @@ import java.util.stream.Stream;
 /**
  * What the cluster knows of a table besides its stream of changes, whose id it has.
  *
- * @param joinedBy the streams that any query has ever joined to it, whose batches therefore wait for its changes
+ * @param joinedBy the streams that any query has ever joined to it, whose batches therefore wait for its changes. For a {@linkplain Staging staged}
+ *     one, the table that has taken its rows
  * @param droppedAt a dropped table stays until the log is cut past this, since earlier batches may be folded again
  * @param givenUp it was dropped, and then a loss was accepted. It reads as empty, since nobody may have its rows.
  */

@@ -2,6 +2,7 @@ package dev.millrace.server.postgres.catalog;
 
 import dev.millrace.cluster.definitions.LiveNames;
 import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.cluster.view.Staging;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.records.Column;
 import dev.millrace.records.Limits;
@@ -30,7 +31,7 @@ record Listed(long oid, String name, String kind, Supplier<List<Attribute>> colu
     static Map<Long, Listed> allOf(LiveNames names) {
         Map<String, Listed> byName = new LinkedHashMap<>();
         for (StreamInfo stream : names.streams()) {
-            if (!stream.schema().isDerived()) {
+            if (!stream.schema().isDerived() && !Staging.isStaged(stream)) {
                 String kind = stream.schema().isTable() ? "table" : "stream";
                 // Later streams count down from the far end, since queries have the numbers after the early ones.
                 long oid =

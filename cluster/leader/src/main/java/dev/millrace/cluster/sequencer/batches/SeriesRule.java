@@ -144,6 +144,8 @@ public final class SeriesRule {
         if (change instanceof Change.RowsWritten written && view.follows(Edition.SEVENTH)) {
             Schema table = view.catalog().stream(written.tableId()).schema();
             noteStatement(written.tableId(), table, written.rows(), Moment.at(view.time(), view));
+        } else if (change instanceof Change.RowsReplaced replaced) {
+            noteUnseenRows(replaced.tableId(), Moment.at(view.time(), view));
         } else if (change instanceof Change.PointsLimited limited) {
             now = Moment.at(view.time(), view);
             limitTo(limited.halvings());

@@ -220,6 +220,9 @@ public final class AuditLog {
         } else if (change instanceof Change.StreamDropped dropped) {
             return new Deed(
                     "drop_stream", view.catalog().stream(dropped.streamId()).name());
+        } else if (change instanceof Change.RowsReplaced replaced) {
+            return new Deed(
+                    "replace_rows", view.catalog().stream(replaced.tableId()).name());
         } else if (change instanceof Change.RowsWritten written) {
             return new Deed(
                     "write_rows", view.catalog().stream(written.tableId()).name());

@@ -7,6 +7,7 @@ import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Definition;
 import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.cluster.view.Staging;
 import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.engine.time.Edition;
@@ -52,6 +53,7 @@ final class Draft {
     private final StreamDrafts streams;
     private final QueryDrafts queries;
     private final TableDrafts tables;
+    private final StagingDrafts staging;
     private final DerivedDrafts derived;
     private final SinkDrafts sinks;
     private final OwnerDrafts owners;
@@ -81,6 +83,7 @@ final class Draft {
         this.registry = registry;
         lateStarts = new LateStarts(view);
         tables = new TableDrafts(view, streams, steps::add);
+        staging = new StagingDrafts(view, streams, tables, steps::add);
     }
 
     /** Throws {@link MillraceException} if the statement must be refused. */
@@ -97,6 +100,8 @@ final class Draft {
             tables.join(join);
         } else if (definition instanceof Definition.OfRows rows) {
             results.add(tables.write(rows));
+        } else if (definition instanceof Definition.OfReplacement replacement) {
+            results.add(staging.add(replacement.statement()));
         } else if (definition instanceof Definition.OfAlteration alteration) {
             results.add(resultOf(streams.alter(alteration.statement())));
         } else if (definition instanceof Definition.OfRetention set) {
@@ -234,7 +239,7 @@ final class Draft {
             return StatementResult.ofDroppedStream(drop.name().written(), List.of());
         }
         StreamInfo stream = streams.live(drop.name(), drop.line());
-        if (stream.schema().isDerived()) {
+        if (stream.schema().isDerived() || Staging.isStaged(stream)) {
             throw refusal(
                     ErrorCode.UNKNOWN_STREAM,
                     drop.line(),
@@ -249,6 +254,7 @@ final class Draft {
         if (!drop.cascade()) {
             checkUnread(stream.name(), readers, drop.line(), "drop its queries first, or add CASCADE");
         }
+        staging.giveUpFor(stream);
         streams.drop(stream);
         tables.drop(stream);
         return StatementResult.ofDroppedStream(

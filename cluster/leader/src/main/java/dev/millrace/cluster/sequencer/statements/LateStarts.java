@@ -7,6 +7,7 @@ import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.records.Name;
 import dev.millrace.sql.plan.Derivation;
+import dev.millrace.sql.plan.NotedPlan;
 import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.sql.plan.StoredPlan;
 import java.util.HashMap;
@@ -36,7 +37,9 @@ final class LateStarts {
         if (isLate
                 && query.name().isInternal()
                 && StoredPlan.decode(query.encodedPlan()).plan() instanceof QueryPlan.Sequence sequence) {
-            return query.withPlan(StoredPlan.bare(sequence.joiningLate()).encode());
+            return query.withPlan(NotedPlan.decode(query.encodedPlan())
+                    .withBare(sequence.joiningLate())
+                    .encode());
         }
         return query;
     }

@@ -23,7 +23,7 @@ import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
 import dev.millrace.sql.Statement;
 import dev.millrace.sql.plan.Derivation;
-import dev.millrace.sql.plan.LabelledPlan;
+import dev.millrace.sql.plan.NotedPlan;
 import dev.millrace.sql.plan.ResultSchema;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -383,7 +383,8 @@ final class QueryDrafts {
     private QueryInfo replaceRule(QueryInfo running, Definition.OfQuery create) {
         QueryInfo alarm = lengthen(running, create.retentionMs());
         touch(create.name().key(), new Standing(new Written<>(alarm, create.text()), null));
-        byte[] barePlan = LabelledPlan.decode(create.encodedPlan()).bare().encode();
+        NotedPlan noted = NotedPlan.decode(create.encodedPlan());
+        byte[] barePlan = noted.withBare(noted.plan().plan()).encode();
         steps.accept(new Step(new Change.RuleReplaced(alarm.id(), time, barePlan), create.text()));
         return alarm;
     }
@@ -392,11 +393,15 @@ final class QueryDrafts {
         return catalog.stop(query.definition().id()) != null;
     }
 
-    /** The same text can mean more once the stream has another column. */
+    /** The same text can mean more once the stream has another column, and a {@code *} once a table has. */
     private static boolean isSame(Written<QueryInfo> query, Definition.OfQuery create, StreamInfo stream) {
         return query.text().equals(create.text())
                 && query.definition().registration().schemaVersion()
-                        == stream.schema().version();
+                        == stream.schema().version()
+                && (query.definition().columnNames().equals(create.columnNames())
+                        || NotedPlan.decode(query.definition().registration().encodedPlan())
+                                .altered()
+                                .equals(NotedPlan.decode(create.encodedPlan()).altered()));
     }
 
     /** From {@link Edition#EIGHTH}, an alarm's may be planned on the columns that the running one knows. */

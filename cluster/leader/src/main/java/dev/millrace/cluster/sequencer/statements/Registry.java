@@ -275,6 +275,13 @@ public final class Registry {
         }
     }
 
+    /** Call it in each tick. It looks once a second. */
+    public void expireStagedTables(long lastTime, Consumer<Change> make) {
+        if (view.time() / 1000 != lastTime / 1000) {
+            StagingDrafts.expire(view, change -> enact(change, "", make));
+        }
+    }
+
     TickKeeper keeper() {
         return keeper;
     }

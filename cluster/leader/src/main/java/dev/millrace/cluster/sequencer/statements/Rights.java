@@ -7,6 +7,7 @@ import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Owners;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.Role;
+import dev.millrace.cluster.view.Staging;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
@@ -71,7 +72,9 @@ final class Rights {
             if (change instanceof Change.StreamDerived derived) {
                 derivedIds.add(derived.stream().streamId());
             } else if (change instanceof Change.StreamDropped dropped) {
-                if (!derivedIds.contains(dropped.streamId()) && !cutOff.contains(dropped.streamId())) {
+                if (!derivedIds.contains(dropped.streamId())
+                        && !cutOff.contains(dropped.streamId())
+                        && !isStaged(dropped.streamId())) {
                     caller.require(Role.ADMIN);
                 }
             } else if (change instanceof Change.QueryDropped dropped) {
@@ -225,6 +228,10 @@ final class Rights {
     private @Nullable String ownerOf(String key) {
         Optional<Owners.Owner> owner = changed.get(key);
         return owner == null ? owners.of(key) : owner.map(Owners.Owner::name).orElse(null);
+    }
+
+    private boolean isStaged(int streamId) {
+        return streamId < catalog.nextStreamId() && Staging.isStaged(catalog.stream(streamId));
     }
 
     private boolean isDerived(int streamId) {

@@ -58,6 +58,11 @@ final class TableDrafts {
         return new StatementResult(table.name().written(), view.time(), null).about(table);
     }
 
+    /** The staged table then stays until the log is cut past its drop, like one that was joined. */
+    void keepFor(StreamInfo staged, int tableId) {
+        put(Objects.requireNonNull(find(staged)).alsoJoinedBy(tableId));
+    }
+
     /** Does nothing for a plain stream. */
     void drop(StreamInfo stream) {
         TableInfo table = find(stream);

@@ -1,0 +1,247 @@
+package dev.millrace.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.millrace.cluster.Node;
+import dev.millrace.cluster.delivery.Subscription;
+import dev.millrace.records.Limits;
+import dev.millrace.records.ResultValues;
+import dev.millrace.records.text.RecordFormat;
+import dev.millrace.records.wire.ByteReader;
+import dev.millrace.records.wire.Bytes;
+import dev.millrace.simulator.fleet.Host;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Columns that are added, and rows that are all replaced. The query {@code j} gives the feeder that a record finds, or -1. */
+class ChangingTablesTest {
+    private static final String ADD = "ALTER TABLE t ADD COLUMN kva INT;";
+    private static final String KVA = " AS SELECT COALESCE(kva, -1) FROM s LEFT JOIN t USING (id);";
+    private static final String FEEDER = " AS SELECT COALESCE(feeder, -1) FROM s LEFT JOIN t USING (id);";
+
+    private final Scene scene = new Scene(3, "SELECT id FROM s");
+
+    ChangingTablesTest() {
+        scene.sql(0, "CREATE TABLE t (id BIGINT PRIMARY KEY, feeder INT); CREATE QUERY j" + FEEDER);
+        load("t", "id,feeder\n1,10\n2,20\n3,30");
+    }
+
+    @Test
+    void anAlarmStaysRaisedAndTheNewColumnIsNull() {
+        scene.sql(0, "CREATE ALARM a ON s JOIN t USING (id) PER id RAISE WHEN feeder = 20");
+        probe(2);
+        scene.sql(1, ADD + "CREATE QUERY k" + KVA);
+        probe(2);
+        scene.sql(2, "UPDATE t SET kva = 5 WHERE id = 2; INSERT INTO t VALUES (4, 40, 6)");
+        probe(2, 4);
+
+        assertThat(valuesOf("k")).containsExactly(-1L, 5L, 6L);
+        assertThat(valuesOf("j")).containsExactly(20L, 20L, 20L, 40L);
+        assertThat(valuesOf("a")).containsOnlyOnce("raised").doesNotContain("cleared");
+    }
+
+    /** The saved copies are from before both changes, from between them, or from after both. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void bothChangesOutlastAPowerCutAndEveryDisk(int savedAfter) {
+        scene.world.runFor(30_000);
+        scene.sql(0, ADD + "CREATE QUERY k" + KVA + "UPDATE t SET kva = 1 WHERE id = 1");
+        probe(1, 2);
+        String staged = begin();
+        load(staged, "id,feeder,kva\n2,21,2");
+        scene.world.runFor(savedAfter >= 1 ? 30_000 : 0);
+        commit(staged);
+        probe(1, 2);
+        scene.world.runFor(savedAfter == 2 ? 90_000 : 0);
+        scene.fleet.hosts().forEach(host -> host.machine().cutPower());
+        scene.world.runFor(15_000);
+        for (Host host : scene.fleet.hosts()) {
+            host.machine().kill();
+            host.machine().disk().wipe();
+            scene.world.runFor(20_000);
+        }
+        probe(1, 2);
+
+        assertThat(valuesOf("k")).containsExactly(1L, -1L, -1L, 2L, -1L, 2L);
+        assertThat(valuesOf("j")).containsExactly(10L, 20L, -1L, 21L, -1L, 21L);
+        assertThat(tablesKept()).isOne();
+    }
+
+    @Test
+    void noRecordSeesAMixtureAndOnlyTheRowsThatDifferChangeAnAlarm() {
+        scene.sql(0, "CREATE ALARM a ON s PER id RAISE WHEN SILENT FOR 5 SECONDS EXPECTING t");
+        scene.world.runFor(7000);
+        String staged = begin();
+        load(staged, "id,feeder\n2,20\n3,31");
+        scene.sql(0, "INSERT INTO t VALUES (5, 50)");
+        load(staged, "id,feeder\n4,40");
+        assertThat(scene.rows(0, "SHOW TABLES")).hasSize(1);
+        assertThat(scene.rows(0, "SHOW CREATE ALL").toString()).doesNotContain("staged");
+        commit(staged);
+        assertThat(valuesOf("a")).filteredOn("raised"::equals).hasSize(3);
+        assertThat(valuesOf("a")).containsOnlyOnce("cleared").containsSequence(1L, "cleared");
+
+        probe(1, 2, 3, 4, 5);
+        staged = begin();
+        load(staged, "id,feeder\n1,11");
+        probe(1, 2);
+        assertThat(valuesOf("j")).containsExactly(-1L, 20L, 31L, 40L, -1L, -1L, 20L);
+    }
+
+    @Test
+    void aBackfillSeesEachAsItWasAtTheTime() {
+        probe(1);
+        String staged = begin();
+        load(staged, "id,feeder\n1,11");
+        scene.sql(0, ADD);
+        commit(staged);
+        probe(1, 2);
+        scene.world.runFor(40_000);
+        staged = begin();
+        load(staged, "id,feeder,kva\n1,12,7");
+        commit(staged);
+        probe(1);
+        scene.world.runFor(120_000);
+        scene.sql(
+                0,
+                "CREATE QUERY f WITH (backfill = '5 minutes')" + FEEDER + "CREATE QUERY k WITH (backfill = '5 minutes')"
+                        + KVA);
+        scene.world.runFor(20_000);
+
+        assertThat(valuesOf("f")).containsExactly(10L, 11L, -1L, 12L);
+        assertThat(valuesOf("k")).containsExactly(-1L, -1L, -1L, 7L);
+    }
+
+    @Test
+    void anAlarmCanExpectByTheNewColumn() {
+        scene.sql(0, ADD + "UPDATE t SET kva = 1 WHERE id = 3;");
+        scene.sql(0, "CREATE ALARM a ON s PER id RAISE WHEN SILENT FOR 2 SECONDS EXPECTING t WHERE kva = 1");
+        scene.sql(0, "ALTER TABLE t ADD note VARCHAR; UPDATE t SET kva = 1, note = 'x' WHERE id = 1");
+        scene.world.runFor(4000);
+
+        assertThat(valuesOf("a"))
+                .containsSubsequence(3L, "raised", 1L, "raised")
+                .doesNotContain(2L);
+    }
+
+    @Test
+    void aReplacementThatHasEndedCannotBeCommitted() {
+        String overtaken = begin();
+        String rolledBack = begin();
+        scene.sql(0, "ALTER TABLE t ROLLBACK REPLACE '" + rolledBack + "'");
+        scene.world.runFor(90_000);
+
+        for (String staged : List.of(overtaken, rolledBack, "t")) {
+            assertThatThrownBy(() -> commit(staged)).hasMessageContaining("has ended, has expired or has given way");
+        }
+        assertThat(tablesKept()).isOne();
+        probe(1);
+        assertThat(valuesOf("j")).containsExactly(10L);
+    }
+
+    @Test
+    void aReplacementThatIsAbandonedExpires() {
+        Scene alone = new Scene(1, "SELECT id FROM s");
+        alone.sql(0, "CREATE TABLE t (id BIGINT PRIMARY KEY)");
+        String staged = alone.sql(0, "ALTER TABLE t BEGIN REPLACE").name();
+        alone.world.runFor(Limits.REPLACEMENT_MS + 1000);
+
+        assertThatThrownBy(() -> alone.sql(0, "ALTER TABLE t COMMIT REPLACE '" + staged + "'"))
+                .hasMessageContaining("has expired");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", textBlock = """
+            ALTER TABLE t COMMIT REPLACE => that it gave
+            ALTER TABLE t START REPLACE => write BEGIN REPLACE
+            ALTER TABLE s BEGIN REPLACE => is a stream, and not a table
+            ALTER TABLE t ADD feeder VARCHAR => feeder
+            """)
+    void aMistakeIsNamed(String statement, String cause) {
+        assertThatThrownBy(() -> scene.sql(0, statement)).hasMessageContaining(cause);
+    }
+
+    @Test
+    void aReplacementIsRefusedIfSomeOfItsRowsMayBeLost() {
+        String staged = begin();
+        load(staged, "id,feeder\n1,11");
+        for (Host host : scene.fleet.hosts()) {
+            host.hold();
+            host.machine().cutPower();
+        }
+        scene.machine(0).disk().wipe();
+        scene.world.runFor(1000);
+        scene.fleet.hosts().forEach(Host::release);
+        scene.world.runFor(15_000);
+
+        assertThatThrownBy(() -> commit(staged)).hasMessageContaining("may have lost some of the new rows");
+    }
+
+    @Test
+    void applyAddsTheColumnAndAnExportReplays() {
+        scene.sql(0, "CREATE QUERY every AS SELECT * FROM s JOIN t USING (id)");
+        scene.sql(0, "APPLY; CREATE TABLE t (id BIGINT PRIMARY KEY, feeder INT, kva INT); CREATE QUERY k" + KVA);
+        probe(1);
+        String exported = export(scene);
+        scene.sql(0, "APPLY PRUNE;" + exported);
+        assertThat(export(scene)).isEqualTo(exported);
+        assertThat(valuesOf("k")).containsExactly(-1L);
+
+        Scene other = new Scene(1, "SELECT id FROM s");
+        other.sql(0, "DROP STREAM s CASCADE");
+        other.sql(0, exported);
+        assertThat(export(other)).isEqualTo(exported);
+        assertThatThrownBy(() -> scene.sql(0, "APPLY; CREATE TABLE t (id BIGINT PRIMARY KEY, kva INT)"))
+                .hasMessageContaining("its columns cannot be changed");
+    }
+
+    private static String export(Scene of) {
+        return of.rows(0, "SHOW CREATE ALL").stream()
+                .map(row -> row.get(0) + "\n")
+                .collect(Collectors.joining());
+    }
+
+    private int tablesKept() {
+        return ((Node) scene.node(0)).view().catalog().tables().size();
+    }
+
+    private String begin() {
+        return scene.sql(1, "ALTER TABLE t BEGIN REPLACE").name();
+    }
+
+    private void commit(String staged) {
+        scene.sql(2, "ALTER TABLE t COMMIT REPLACE '" + staged + "'");
+    }
+
+    private void load(String table, String csv) {
+        scene.await(
+                scene.node(0).ingest(table, RecordFormat.CSV, Bytes.of(csv.getBytes(StandardCharsets.UTF_8)), null));
+    }
+
+    private void probe(long... ids) {
+        LongStream.of(ids).forEach(id -> scene.await(scene.ingest(0, id, 1)));
+    }
+
+    /** Every value of every window. */
+    private List<Object> valuesOf(String query) {
+        scene.lines.clear();
+        Subscription subscription = scene.subscribe(2, query, 0);
+        scene.world.runFor(1500);
+        subscription.cancel();
+        List<Object> values = new ArrayList<>();
+        scene.windows().forEach(window -> {
+            for (ByteReader in = new ByteReader(window.rows()); in.remaining() > 0; ) {
+                values.add(ResultValues.read(in));
+            }
+        });
+        return values;
+    }
+}
