@@ -25,7 +25,7 @@ The profile of learning is flat. Planning terms is about a third, and decoding t
 | Pace by the plans' bytes | Not built. Bytes differ fourfold where cost differs seventeenfold |
 | **The leader logs what its own graphs take** | Chosen. All nodes learn the same queries, and it needs no report |
 
-Beside records, a worker learns for a quarter of its time. The request begins in the first half of a second, and pauses while a second's windows close. So a short burst is over, and subscribed to, before its first windows end.
+Beside records, a worker learns for a quarter of its time, and for less as the leader's cores fill. The request begins in the first half of a second, and pauses while a second's windows close. So a short burst is over, and subscribed to, before its first windows end.
 
 Idle workers learn one at a time, and one that lags is given no work. They had each learnt 128 queries a tick, which for `services` is a whole core. The runs below had an earlier form of that rule, which went by time.
 
@@ -41,6 +41,9 @@ These are single runs. Other work kept the machine's load average near 60, and s
 | From the first start to the reply, for 5,000 simple queries beside records, in the simulator | About 4 s, by its rule | Under 0.4 s |
 | `query-burst` at 5M/s, three nodes on 8 cores: the worst 5 s | 12,159 ms. It took 1M/s after the first burst | 1,967 ms, at the second burst. It took all 5M/s |
 | Registering the storm's 40,000 | 6.0 and 6.2 s | 4.5 s |
+
+With a fixed quarter, `new-shape` at 5M/s added 1,284 ms to the others' p99 in one run, and 7,034 in another at a load average of 120. The optimising compiler took up to two more cores, the collector 0.7 and learning 0.7,
+which was more than there were. Once results were a second late, subscribers opened anew, and that kept the loops busy for 5 s. Hence the smaller share on full cores, which is about the old pace.
 
 A burst of 5,000 cost three nodes 3.3 s of CPU. Of that, 1.8 was the optimising compiler, 0.8 the collector, and 0.7 the product's own code.
 

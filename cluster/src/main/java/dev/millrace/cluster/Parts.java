@@ -99,7 +99,7 @@ final class Parts {
         control = new Controllers(
                 environment.clock(), messenger, state, options.shardBudget(), options.dealsEverything());
         LearningCost learning = new LearningCost(environment.clock());
-        sequencer = new Sequencer(environment, state, control, learning);
+        sequencer = new Sequencer(environment, state, control, learning, messenger.headway());
         ticks = new TickLink(environment, messenger, sequencer, options.join());
         ticks.addListener(new LevelWatch(environment, messenger, ticks.view()));
         ticks.addListener(new Starvation(environment, messenger, ticks.view()));

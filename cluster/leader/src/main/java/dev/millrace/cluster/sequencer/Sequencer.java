@@ -3,6 +3,7 @@ package dev.millrace.cluster.sequencer;
 import dev.millrace.cluster.consensus.Consensus;
 import dev.millrace.cluster.consensus.ReplicatedState;
 import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.Headway;
 import dev.millrace.cluster.runtime.LearningCost;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.MemoryAccount;
@@ -70,6 +71,7 @@ public final class Sequencer implements Root {
     private final SequencerState state;
     private final Control control;
     private final LearningCost learning;
+    private final Headway headway;
     private final AgreedClock agreedClock;
     private final Timekeeper timekeeper;
     private BiConsumer<Integer, Runnable> ifAllSpeak = (level, then) -> then.run();
@@ -96,7 +98,9 @@ public final class Sequencer implements Root {
     private Loop.Timer nextTurn = () -> {};
     private long nextTurnAtMs = Long.MAX_VALUE;
 
-    public Sequencer(Environment environment, SequencerState state, Control control, LearningCost learning) {
+    public Sequencer(
+            Environment environment, SequencerState state, Control control, LearningCost learning, Headway headway) {
+        this.headway = headway;
         this.learning = learning;
         this.environment = environment;
         this.control = control;
@@ -355,7 +359,7 @@ public final class Sequencer implements Root {
         due.replaceAll((name, envelope) -> tableLoads.judge(envelope, time));
         state.vet(catalog::limitBytes).ifPresent(decisions::add);
         if (state.hasLongRequest() && state.view().follows(Edition.NINTH)) {
-            decisions.add(new Decision.Learning(learning.nanosEach()));
+            decisions.add(new Decision.Learning(learning.nanosEach(), (int) (100 * headway.spareShare())));
         }
         if (state.hasLongRequest()
                 || due.values().stream()

@@ -407,12 +407,12 @@ public final class SequencerState {
     }
 
     private void applyInstalments(boolean isBesideRecords, List<Decision> decided, List<Tick.Receipt> receipts) {
-        long learningNanos = InstalmentPace.UNKNOWN;
+        Decision.Learning learning = null;
         for (Decision decision : decided) {
-            learningNanos = decision instanceof Decision.Learning learning ? learning.nanosEach() : learningNanos;
+            learning = decision instanceof Decision.Learning said ? said : learning;
         }
         instalments.goOn(
-                new InstalmentPace(view.time(), isBesideRecords, learningNanos),
+                new InstalmentPace(view.time(), isBesideRecords, learning),
                 view.catalog(),
                 (request, statements) -> define(request, statements, true),
                 (envelope, outcome) -> receipts.add(

@@ -145,8 +145,13 @@ public sealed interface Decision
      */
     record Room(long catalogBytes, long repliesBytes) implements Decision {}
 
-    /** From the ninth edition. The CPU time that a graph takes to learn of a query, by which this tick paces a long request. */
-    record Learning(long nanosEach) implements Decision {}
+    /**
+     * From the ninth edition. This tick paces a long request by it.
+     *
+     * @param nanosEach the CPU time that a graph takes to learn of a query
+     * @param sparePercent from 100 while the leader's cores have room, down to 0 as they fill
+     */
+    record Learning(long nanosEach, int sparePercent) implements Decision {}
 
     /** The remembered numbers have outgrown what the leader's heap has for them, and are cut down to this. */
     record TrimProducers(long bytes) implements Decision {}

@@ -1,18 +1,19 @@
 package dev.millrace.cluster.sequencer.statements;
 
 import dev.millrace.cluster.runtime.LearningCost;
+import dev.millrace.cluster.sequencer.commands.Decision;
 import dev.millrace.engine.Lane;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How much of a long request one tick may apply. A batch waits until its worker has learnt every earlier query of its stream, and nobody
  * can subscribe to a new query before the reply. So new queries come as fast as a share of one worker's time can learn them. Other
  * requests go at a fixed pace, and so do those of earlier editions.
  *
- * @param learningNanos what a graph takes to learn of a query, if the leader has said
+ * @param learning null unless the leader has said
  */
-public record InstalmentPace(long time, boolean isBesideRecords, long learningNanos) {
-    public static final long UNKNOWN = -1;
-
+public record InstalmentPace(long time, boolean isBesideRecords, Decision.@Nullable Learning learning) {
     private static final long GAP_MS = 20;
 
     /** While every tick has records, the nodes' cores and the collector's pauses are needed for those. */
@@ -24,8 +25,10 @@ public record InstalmentPace(long time, boolean isBesideRecords, long learningNa
     /** For the same reason, no cost makes a request take longer. */
     private static final long LONGEST_MS = 30_000;
 
-    /** Beside records, a worker learns for one part of its time in so many. */
-    private static final int PARTS_BESIDE_RECORDS = 4;
+    /** Beside records, a worker learns for so much of its time. It is less as the cores fill, since compilers and the collector take as much again. */
+    private static final int MOST_PERCENT = 25;
+
+    private static final int LEAST_PERCENT = 4;
 
     /** Each node's loop takes about half of this for a query. */
     private static final long LEAST_NANOS_EACH = 40_000;
@@ -40,7 +43,7 @@ public record InstalmentPace(long time, boolean isBesideRecords, long learningNa
     private static final long LATEST_BEGINNING_MS = 450;
 
     boolean isByCost() {
-        return learningNanos != UNKNOWN;
+        return learning != null;
     }
 
     boolean hasGapSince(long appliedAt, int statementsApplied) {
@@ -57,7 +60,9 @@ public record InstalmentPace(long time, boolean isBesideRecords, long learningNa
 
     /** The time after one more of so many instalments. Little is saved up by waiting. */
     long learntBy(long before, int statements, int bytes, int instalments) {
-        long nanosEach = Math.max(LEAST_NANOS_EACH, learningNanos * (isBesideRecords ? PARTS_BESIDE_RECORDS : 1));
+        Decision.Learning said = Objects.requireNonNull(learning);
+        int percent = isBesideRecords ? Math.max(LEAST_PERCENT, MOST_PERCENT * said.sparePercent() / 100) : 100;
+        long nanosEach = Math.max(LEAST_NANOS_EACH, said.nanosEach() * 100 / percent);
         long ms = statements < LearningCost.FEWEST_CHANGES && isBesideRecords
                 ? GAP_BESIDE_RECORDS_MS
                 : (statements * nanosEach + 999_999) / 1_000_000;
