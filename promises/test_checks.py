@@ -531,6 +531,22 @@ class ChecksTest(unittest.TestCase):
                 _all(_set("attempt", 0, sent=-500), _adding("own_pause", began=pause[0], ended=pause[1]))(events)
                 self.assertEqual("slow_requests_mark_their_windows" not in violated(events), excused)
 
+    def test_a_late_row_is_owed_a_mark_only_at_a_node_that_serves_its_producer(self):
+        for what, answered_at, failed, owed in (
+            ("it never answered", None, (0, 0), False),
+            ("it was gone when the producer got through", 2000, (3000, 3001), False),
+            ("it has answered since", 3500, (3000, 3001), True),
+            ("the producer has not got through since", 2000, (4500, 4501), True),
+            ("it was only slow", 2000, (2500, 3500), True),
+        ):
+            with self.subTest(what):
+                events = sound_history()
+                attempt = {"node": "n", "sent": 5700, "answered_at": answered_at, "accepted_through": 4000}
+                _add(events, "pulse", node="n", sent=failed[0], got=failed[1], status=0)
+                _set("story", 0, late=[_LATE_IN_A_STORY | {"attempts": [attempt]}])(events)
+                self.assertEqual("our_delays_mark_every_layer" in violated(events), owed)
+                self.assertIn("late_rows_are_told_in_every_layer", violated(events))
+
     def test_a_loss_of_an_alarm_needs_a_hold_that_broke_there_in_a_delay(self):
         for what, breaks, held, end, excused in (
             ("it broke in a delay", True, (1000, 4000), 1026, True),

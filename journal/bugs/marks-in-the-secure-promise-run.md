@@ -1,7 +1,7 @@
 # The promise run with TLS had marks with no cause, and requests with no mark
 
 `python3 -m promises local --secure --seed 670110` [failed in both directions](../promise-check-0.6.0-routing.md). A seed fixes only the faults, and five more runs of it passed: in four the cores were so crowded that every window was rightly marked.
-So each symptom was sought by itself. There were three causes.
+So each symptom was sought by itself. These are the causes.
 
 ## Missing marks: the product
 
@@ -26,6 +26,11 @@ The first guess was that 0.6.0 owes no mark at a node that serves nobody. But th
 It timed a request from before it connected, even if it then stood still itself, as it had in the run with waits of up to 3.4 s. It now records its own pauses of 100 ms or more, and takes them off such a wait.
 That run's history was not kept, so this is only its likely cause.
 
+## Missing marks: a node that did not serve
+
+Seed 680203 later failed `our_delays_mark_every_layer`. A request waited for 1.46 s at a node that was starting, and its rows were late with a notice and no mark. That node had refused connections for 10 s,
+in which the producer had got through elsewhere ten times. So it no longer served the stream, and from level 9 only the notice is owed. That check had kept the old rule. It now asks for a mark only where the node had answered the producer, and had not since been gone while the producer got through.
+
 ## Needless marks: the checker
 
 A stall marks timers for as long again as it lasted, which can outlast its hold. The checker knew that for windows and not for timers. It also began a backlog only once clients had seen no hiccup for 3.5 s, so on a busy machine
@@ -34,4 +39,4 @@ it had no cause for the stretch between. Both were hidden whenever any earlier h
 In a run with two cut-offs, marks went on for 3 s after a hold. With that one excuse withheld there, the old checker refused the marks, 7 `lost` lines of `_held` and 20 notices, as in the failures. The new one accepts them.
 A timer's mark needs a hold, a wait that a client met, and a `delayed` notice over it. A backlog is now measured from its hold's end where that comes first, which is stricter than before.
 
-**Tests.** `UnreadRequestsTest.itTakesTheTurnsOfAHandshakeToo`, and in `test_checks.py` the two on a backlog and on the checker's own pause.
+**Tests.** `UnreadRequestsTest.itTakesTheTurnsOfAHandshakeToo`, and in `test_checks.py` those on a backlog, the checker's own pause and a node that serves.

@@ -9,6 +9,9 @@ from .holds import held_clock
 from .ticks import overlapping
 from .timing import NOTICE_MS
 
+# A call that fails this soon found no process at the port.
+_REFUSED_WITHIN_MS = 100
+
 
 def _by_query(story, reading):
     lines = defaultdict(list)
@@ -103,10 +106,10 @@ def marks_reach_readers(evidence):
 
 
 def our_delays_mark_every_layer(evidence):
-    """An outage does on `accepted_at`. On live measured time, so does a row that was sent on time and is left out."""
+    """An outage does on `accepted_at`. On live measured time, so does a row that was sent on time to a serving node and is left out."""
     for story in evidence.events["story"]:
         late = (row for row in rows_of(story) if "attempts" in row)
-        missed = [row for row in late if row["attempts"][0]["sent"] - row["ts"] <= layers.DELAY_MS - NOTICE_MS]
+        missed = [row for row in late if any(_is_owed_a_mark(evidence, row, each) for each in row["attempts"])]
         for line in story.readings[0]:
             if "window_end" in line and line["query"] != story.prefix + "high":
                 source = layers.source_of(layer_of(story, line["query"]))
@@ -117,6 +120,21 @@ def our_delays_mark_every_layer(evidence):
                     yield unless(
                         "gap" in line, lambda: f"{line['query']} at {line['window_end']} is not marked: {causes}"
                     )
+
+
+def _is_owed_a_mark(evidence, row, attempt):
+    """A node serves a producer that it has answered, until it is gone and the producer gets through elsewhere.
+
+    At any other node the row is owed only its notice, which `late_rows_are_told_in_every_layer` demands.
+    """
+    answered_at = attempt.get("answered_at", 0)
+    if attempt["sent"] - row["ts"] > layers.DELAY_MS - NOTICE_MS or answered_at is None:
+        return False
+    return not any(
+        pulse.node == attempt.get("node") and pulse.status == 0 and pulse.got - pulse.sent < _REFUSED_WITHIN_MS
+        for pulse in evidence.events["pulse"]
+        if answered_at < pulse.sent and pulse.got < attempt.get("accepted_through", 0)
+    )
 
 
 def selects_equal_the_serial_run(evidence):

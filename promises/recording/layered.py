@@ -24,6 +24,7 @@ class Story:
         self._numbers = api.numberings(self._prefix)
         self._rows = []
         self._late = []
+        self._answered_at = {}
         self._sent = []
         self._now = workload.REPLAY_START
         self._reads = []
@@ -122,7 +123,10 @@ class Story:
 
         def attempt(url):
             reply = api.call(url, "POST", *request)
-            attempts.append({"node": url, "sent": reply.sent, "got": reply.got, "status": reply.status})
+            before = {"answered_at": self._answered_at.get(url), "accepted_through": self._accepted_through}
+            attempts.append({"node": url, "sent": reply.sent, "got": reply.got, "status": reply.status} | before)
+            if reply.status != api.NO_REPLY:
+                self._answered_at[url] = reply.got
             return reply
 
         ack = self._run.final_reply(self._prefix, random, attempt).body
