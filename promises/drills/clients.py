@@ -53,9 +53,12 @@ def postgres_reads(site):
         for _ in range(20):
             target.supply("s", b"n\n" + b"".join(b"%d\n" % n for n in range(50_000)), api.CSV)
         psql = ["psql", "-XAt", "-v", "VERBOSITY=verbose", "-h", "127.0.0.1", "-p", urlsplit(target.url()).port]
-        slow = "SELECT COUNT(*) FROM q WHERE " + " OR ".join(f"CAST(n AS VARCHAR) ~ '[0-9]*x{n}'" for n in range(1200))
+        slow = "SELECT COUNT(*) FROM q WHERE " + " OR ".join(f"CAST(n AS VARCHAR) ~ '[0-9]*x{n}'" for n in range(300))
         yield exits(execute(*psql, "-c", "SET statement_timeout = 300", "-c", slow), 1, "57014")
-        with beside(*psql, "-c", slow) as reading:
+        script = site.folder / "slow.sql"
+        script.write_text(f"{slow};\n" * 50)
+        # One of these reads is under way however quick they are.
+        with beside(*psql, "-v", "ON_ERROR_STOP=1", "-f", script) as reading:
             time.sleep(2)
             reading.send_signal(signal.SIGINT)
             _, said = reading.communicate(timeout=PATIENCE_S)
