@@ -70,6 +70,26 @@ final class StallNoticesTest {
     }
 
     @Test
+    void aNameThatComesBackInTheLastOfALaterStallIsToldOfIt() {
+        desk.sql("CREATE STREAM t (kw BIGINT); CREATE QUERY other AS SELECT kw FROM t");
+        List<ResultLine> lines = desk.followOn(leader, new Cursor("seconds", null), new Cursor("other", null));
+        stall();
+        desk.sql("DROP QUERY seconds; CREATE QUERY seconds AS SELECT kw FROM t");
+        desk.world.runFor(2_000);
+        desk.sql("DROP QUERY seconds");
+        desk.world.runFor(3_000);
+        entry.machine().pause();
+        desk.world.runFor(1_000);
+        entry.machine().resume();
+        desk.world.runFor(500);
+        desk.world.runUntil(() -> desk.view(0).spells(0).delayedBefore() < desk.now() + 800, 10_000);
+        long startsAt = desk.sql(SUM.formatted("seconds", SECONDS)).get(0).startsAt();
+        desk.world.runFor(5_000);
+
+        assertThat(Desk.noticesIn(lines, "seconds")).anyMatch(notice -> notice.covers(startsAt));
+    }
+
+    @Test
     void itIsForWindowsOnArrivalAndThoseAboveThem() {
         stall();
         Notice direct = desk.notices("seconds").get(0);

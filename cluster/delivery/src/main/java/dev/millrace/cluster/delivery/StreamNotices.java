@@ -199,8 +199,8 @@ final class StreamNotices {
         newcomers.clear();
         byDelayedStream(audience).forEach((streamId, some) -> {
             Gap last = lastDelays.get(streamId);
-            // No life has read this stream so far, so all its delays are news.
-            version = last == null ? -1 : version;
+            // The delays since a life last read this stream are news.
+            version = untold(delaysOf(streamId), last).isEmpty() ? version : -1;
             delaysOf(streamId).stream()
                     .filter(span -> last != null && span.from() < last.to())
                     .forEach(span -> tellDelay(streamId, span, some));
