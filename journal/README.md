@@ -162,6 +162,7 @@ Each file records one design decision: the problem, what was tried and measured,
 - [stated-progress](stated-progress.md): Stated progress
 - [stopped-queries](stopped-queries.md): A query's stop is in the log
 - [stored-results](stored-results.md): Stored results are sorted by query, and filed by retention
+- [storm-at-thirty-million](storm-at-thirty-million.md): The storm at 20 to 30 million records a second
 - [storm-check](storm-check.md): Checking every answer of the storm
 - [storm-driver](storm-driver.md): The storm's driver at 20M to 40M records a second
 - [storm-gate-0.4.0](storm-gate-0.4.0.md): The storm beside 0.3.0, after the work on cold starts and bursts
