@@ -38,3 +38,33 @@ A node paused for 8 ms about every 2.5 s, and the driver for 4.6 ms every 1.6 s.
 | Spares, for their turns | 80 and 160 | The cores, for the primaries |
 
 The Raft beat and the progress beat are not on the path.
+
+## What was tried
+
+Each was switched on and off from second to second inside one run, so the figures are medians of about 15 seconds each. "Decoded" is a second's 99th percentile.
+
+| On the quiet VM | Closed | Decoded | Longest acceptance, and its 90th percentile | Alerts, 90% | Verdict |
+|---|---|---|---|---|---|
+| As it was | 28 | 53 | 33; 46 | 31 | |
+| **A second tick** for a batch whose sender missed the last round | 28 | 55 | 32; 35 | 27 | Kept, at the shortest period only. It makes one tick more in a hundred |
+| **No gathering** | 32 | 51, and 38 for the median row against 43 | 34; 46 | 30 | Kept while the cores have room |
+| The bulk of a partial goes twice as early | 36 | 59 | 32; 38 | 33 | Worse, since the rest is then larger |
+| It does not go ahead at all | 43 | 72 | 36; 40 | 31 | Much worse |
+| No gap between polls | 28 | 53 | 32; 41 | 28 | Within the noise |
+
+Those two rows on partials showed what to do. A round is durable about 1 ms after its multiple, so the closing tick was mostly dated after the second's end, and its records were in the next second. The partial had been whole for 10 ms, and waited for a tick that added nothing to it.
+**Now such a tick is always a millisecond late, and partials go at the tick before.** A partial that is still open goes before the next epoch's batch is folded, and not after. On a VM that lost a tenth of its time, the best fifth of the seconds closed at 29 and not 44, and were decoded at 49 and not 70.
+
+| Also kept | Evidence |
+|---|---|
+| A pause that would fall at the end of a second is brought forward (`EndOfSecond`) | 1 of 145 and 4 of 130 pauses came within 60 ms of one. Before, a node paused in the close of 9 seconds of 26 on the same VM |
+| Dirty cards wait for the pause | With 3,000 subscribers on a node, the collector took 0.01 cores and not 0.29. A pause scans 23,000 cards and not 16,000. Raising `G1RSetUpdatingPauseTimePercent` did nothing |
+| No safepoint each second | Those over 1 ms came every 10 s on the quiet VM. On full cores there were as many as collections, with a median of 4 ms and a worst of 45 |
+
+| Not kept | Why |
+|---|---|
+| `SCHED_BATCH`, `SCHED_IDLE` or yielding for the computing threads; slices of 0.2 ms for the others | A trace shows a loop losing its core for 3.5 ms to the very thread that it has woken. But on the robbed VM none of these gained in both of two runs, and Java 17 cannot set them itself |
+| Eight collector threads; no survivor space | Pauses of 6.8 and 7.3 ms at the median against 7.9 and 8.9, in one run each. The first stops the other nodes on the same cores too |
+| A young generation of 1,200 MB | A third as many pauses, of 10 ms. The worst 5 s stayed at 101 |
+| A second tick at longer periods | On 40 simulated nodes the median ack stayed at 40 ms. And such a period means that CPU is short |
+| Making the round the unit of ingest | The kernel's sends of acks are a tenth of all CPU, and stay. All of routing, admitting and packing on the loop is 4%, and nothing else there is over 1% by itself |
