@@ -133,6 +133,7 @@ Each file records one design decision: the problem, what was tried and measured,
 - [raised-counts](raised-counts.md): Alarms on RAISED
 - [reducers](reducers.md): Reducers
 - [one-route-for-partials](one-route-for-partials.md): One route for partials, and shadows that race the folders
+- [fewer-messages-at-a-seconds-end](fewer-messages-at-a-seconds-end.md): Fewer messages at a second's end, and the bulk on one core
 - [reported-faults](reported-faults.md): Faults seen in other engines
 - [reruns](reruns.md): One way to make a partial again
 - [reserves](reserves.md): Reserves: 1,000 nodes on one box

@@ -12,6 +12,6 @@ The first guess was the new credit for light loads, but that came later.
 **Fix.** A replica may also trail by three times the median node's slowness, which is what a sound node's messages may take. On a calm cluster that adds next to nothing. With it the test passes at 8fad99342, 62eaaaf5b, fd95b93d4 and 97392ba44, whose floods all differ.
 
 **What is left.** One node is still called slow in that flood, whose round trips grow to 500 to 1,500 ms against the others' 60 to 210. The trace also had two of three nodes held slow at once,
-since one that is only on probation does not count against the limit of a third. That was not changed.
+since one that was only on probation did not count against the limit of a third. It now does, and makes way for one that is slow (`PaceTest.aNodeThatHasRecoveredMakesWayForOneThatIsSlow`).
 
 **Test.** `HeldUpReadersTest.aFloodThatIsRefusedDoesNotKeepResultsOut`, unchanged.
