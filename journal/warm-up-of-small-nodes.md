@@ -66,6 +66,26 @@ What is left is the first three seconds, whose last folds end at 150 to 200 ms. 
 
 Building the index on the first rows was no cause here: the first 3 s had much the same profile as the 5th to the 9th.
 
+## What the first seconds still pay for
+
+These are from one profiled run of 11 one-core nodes, with 40,000 queries and 920,000 shuffled records a second in the calm. The host stole about a fifth of the time, so its delays say nothing. The samples add up to about three quarters of a full core, so the figures are low by that much.
+
+| ms a second, a node | Seconds 0 to 2 | Seconds 8 to 10 |
+|---|---|---|
+| The loop | 220 | 178 |
+| HTTP | 102 | 77 |
+| Folds and windows | 109 | 88 |
+| The optimising compiler | 250 | 310 |
+
+No single thing is the cause. One node threw away 13 optimised methods in those three seconds, and 1% of a core went to the interpreter. The first folds took about 55 ms more in all, which includes building the index.
+Three nodes had a young pause of 35 ms at the first second's end, against the usual 10. The rest is code that the quick compiler made: as much of the loop's time as optimised code had, and more of HTTP's.
+
+So the first seconds cost a quarter more, on a core where a second's end already has over 100 ms of work to share with the loop. We therefore [moved the bulk of that work](fewer-messages-at-a-seconds-end.md#the-bulk-on-one-core) ahead of the end.
+**Whether the verdict now passes is not known.** Of eight runs on 24 nodes, seven were on a host that withheld 480 to 2,600 core-seconds, and were seconds late throughout. None had a wrong or missing window.
+
+The eighth lost 95 core-seconds. It was `stolen-time` at 5M/s, with shadows on from the start, which one-core nodes do not have by default. Its storm's worst 5 s was 275 ms, and it failed on its first two seconds of load (731 and 587) and on their marks.
+In its four worst seconds of storm, the last fold had ended by 37 ms, and the hot shard had its last partial at 91 to 174. The trace does not show dealing or reducers, and that is where to look next.
+
 ## Wrong guesses
 
 - **That the optimising compiler's own CPU delays the first results.** It takes half of the core for the first 20 s of the run that had 303 ms, and the loop waits no longer for it. But the code that it has yet to reach is slower: the loop's by 30%, and the engine's by two or three times. On a core that is full, that does delay them.
