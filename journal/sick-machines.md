@@ -67,6 +67,21 @@ None of these began a hold. A frozen node's return began one of 0.1 to 0.7 s, an
 Two faults came with the notice for a late landing, both from dating it by the node's newest tick. A restarted node was replaying old ticks, so its notice began 1.2 s before any request. A node that had just woken had not heard that its stall was marked, and told of it again.
 The node now believes that the log has fallen behind its own clock only after a fresh tick, and the voters leave out what the present stall covers.
 
+## In the storm
+
+These are `bench storm --time measured --rate 1e6 --producers 300 --warmup 20 --seconds 20 --fault kill`, with three nodes on ten cores and one run each. The machine's other cores were busy. The watermark's delay is 1.4 s.
+
+| Killed | Marks on measured time, late rows, wrong windows | Slowest result | Worst second's p99 after the kill |
+|---|---|---|---|
+| The leader | None | 744 ms | 487 ms |
+| The busiest entry node, which also led | None | **3,031 ms** | 1,887 ms |
+| A follower, through which records also entered | None | **1,053 ms** | 551 ms |
+
+So two runs missed 1 s. In the second, acks took up to 882 ms, which is past the stream's patience, so it probably held the watermark. That was not traced. All three also missed 300 ms in the calm, at 351 to 410 ms,
+and failed the storm's verdict. Windows took 1.6 to 2 cores, and over half of that was merging. At 2 million a second on eight cores, two runs fell behind already in the calm and were not completed.
+
+A run that is cut short counts windows on measured time as wrong or missing, since the check stops at a time of acceptance. A starved run that did finish, with late rows and marks throughout, had none wrong in 1.1 million.
+
 ## What was not done
 
 | Option | Why not |

@@ -47,5 +47,7 @@ catching up, but looks only at the window's own query. So the product is right a
 
 Seeds 1000935 and 1000249 pass at 362e340d, which is 0.5.0. They failed on an earlier build that was not recorded, so they stay untraced. Both also pass at 474e6fdc, 0dfa3149, fae717e8 and 4e043324, which leaves no change to the simulator of that morning untried.
 
+Seed 771214 failed `RefusedNotDropped` at a05c6e16. A slow copy of a statement that had been answered found its number forgotten, as the manual allows. The workload now lets that pass.
+
 At d99250be, seed 6700007 fails `Stacked`: a reader stopped, since its subquery had a window of 80 KiB against a limit of 63. The stop says why, and the check allows none of that kind. It was a `SESSION` over a union of two slides, whose keys never paused for its gap until the producers stopped. A session keeps its rows and gives them all as it ends, and 28 s of them passed the limit on a window that is read, a fortieth of a 2.5 MB heap.
 That limit is documented, but the manual did not say that sessions count against it. It does now, and the allowance `LONG_SESSIONS` lets that stop pass on a small heap, as that course then does. To keep a session's aggregates in place of its rows would end the limit, and was not tried. The run of 6700001 to 6700016 was ended before it had finished.
