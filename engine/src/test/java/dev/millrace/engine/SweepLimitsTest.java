@@ -5,11 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.millrace.engine.fold.MergedPlans;
 import dev.millrace.engine.fold.SweepRules;
 import dev.millrace.records.wire.Bytes;
+import dev.millrace.records.wire.Codec;
+import dev.millrace.sql.SqlCompiler;
+import dev.millrace.sql.Statement;
+import dev.millrace.sql.plan.QueryPlan;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Rows that wait for a sweep keep to the graph's limits, and costly folds are still blamed. */
@@ -116,6 +122,50 @@ class SweepLimitsTest {
         graph.fold(batch(1, SweepLimitsTest::usual), List.of(other, fold));
         assertThat(other.overflow()).isNotNull().isEqualTo(fold.overflow());
         assertThat(fold.finish()).isEmpty();
+    }
+
+    /** Its source groups by the record's offset, which rows that wait no longer have. */
+    @Test
+    void aSessionBesideSweptFoldsGetsWhatItWouldAlone() {
+        TestStream timed = TestStream.of(1, "k BIGINT, id BIGINT, x DOUBLE, ts TIMESTAMP, WATERMARK FOR ts AS ts");
+        Statement.CreateQuery created = (Statement.CreateQuery) SqlCompiler.compile(
+                        "CREATE QUERY q AS SELECT id, COUNT(*) FROM SESSION(s, ts, INTERVAL '1 s') WHERE k BETWEEN 3 AND 5"
+                                + " GROUP BY window_start, window_end, id",
+                        name -> timed.schema())
+                .get(0);
+        QueryPlan plan =
+                Objects.requireNonNull(created.derived()).subqueries().get(0).plan();
+        RegisteredQuery session = new RegisteredQuery(
+                0,
+                1,
+                Lane.of(plan),
+                1,
+                0,
+                Codec.of(QueryPlan.class).encode(plan).toArray());
+        MegaGraph alone = Engine.newGraph(2);
+        MegaGraph beside = new MergedPlans(2, new SweepRules(1, 16, 100_000, 1000));
+        for (int id = 1; id <= 40; id++) {
+            beside.add(timed.query(
+                    id,
+                    0,
+                    1,
+                    "SELECT SUM(x" + " + x".repeat(id) + ") FROM TUMBLE(s, ts, INTERVAL '1 s') WHERE k BETWEEN 0 AND "
+                            + id + " GROUP BY window_end"));
+        }
+        Bytes rows = timed.encode(IntStream.range(0, 200)
+                .mapToObj(row -> new Object[] {row % 10L, row % 7L, 0.5, NOW - row})
+                .toList());
+
+        List<Map<String, String>> partials = Stream.of(alone, beside)
+                .map(each -> {
+                    each.add(session);
+                    MegaGraph.Fold fold =
+                            each.open(session.lane(), session.lane().epochEnd(NOW));
+                    each.fold(new LoggedRows(1, timed.schema(), NOW, 0, rows, new int[0], 0), List.of(fold));
+                    return PartialContents.of(session.lane(), fold.finish().get(1));
+                })
+                .toList();
+        assertThat(partials.get(1)).hasSize(60).isEqualTo(partials.get(0));
     }
 
     private Overflow overflowOf(LoggedRows batch) {

@@ -4,6 +4,7 @@ import dev.millrace.engine.KeyRange;
 import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.match.MatchSink;
 import dev.millrace.engine.match.Pairs;
+import dev.millrace.engine.sharing.FoldShape;
 import dev.millrace.engine.sharing.LateEntry;
 import dev.millrace.engine.sharing.PartialEntry;
 import dev.millrace.engine.time.Edition;
@@ -11,7 +12,6 @@ import dev.millrace.records.ColumnVector;
 import dev.millrace.records.Instants;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.sql.plan.Expr;
-import dev.millrace.sql.plan.Operator;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -253,7 +253,7 @@ abstract class FoldTable {
         ColumnVector[] columns = new ColumnVector[exprs.size()];
         for (int column = 0; column < columns.length; column++) {
             Expr expr = exprs.get(column);
-            columns[column] = expr instanceof Expr.Call call && call.operator() == Operator.OFFSET
+            columns[column] = FoldShape.isOffset(expr)
                     ? block.offsetsOf(rows, count)
                     : evaluate(expr, block, rows, foldSlots, count, work);
         }

@@ -160,6 +160,7 @@ final class SummedRoutes {
         return columns.size() <= Subtotals.MOST_COLUMNS
                 && columns.stream().noneMatch(column -> column.type() == ColumnType.DOUBLE)
                 && keys.stream().noneMatch(Filters::mayFault)
+                && !template.shape.hasOffsetColumn()
                 && template.forms.gauges.isEmpty()
                 && template.forms.evaluated.stream()
                         .allMatch(state ->

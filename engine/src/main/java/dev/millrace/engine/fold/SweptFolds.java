@@ -73,6 +73,7 @@ final class SweptFolds {
     void add(SharedFold fold, Expr filter, FoldShape shape) {
         if (fold.template.lane.closesEveryTick()
                 || shape.packsRows()
+                || shape.hasOffsetColumn()
                 || shape.states().size() > Programs.MOST_STATES) {
             return;
         }

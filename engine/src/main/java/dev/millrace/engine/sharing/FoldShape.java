@@ -8,6 +8,7 @@ import dev.millrace.records.Watermark;
 import dev.millrace.sql.plan.Aggregate;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Literals;
+import dev.millrace.sql.plan.Operator;
 import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.sql.plan.Timing;
 import java.util.ArrayList;
@@ -75,6 +76,15 @@ public record FoldShape(List<Expr> columns, List<State> states) {
     /** Whether it is a pattern's, so that its columns make {@link PackedRows} and no groups. */
     public boolean packsRows() {
         return states.size() == 1 && states.get(0).kind() == StateKind.ROWS;
+    }
+
+    /** Whether a column is the record's offset. Only its block knows that, so such a fold can take no row later or among others. */
+    public boolean hasOffsetColumn() {
+        return columns.stream().anyMatch(FoldShape::isOffset);
+    }
+
+    public static boolean isOffset(Expr column) {
+        return column instanceof Expr.Call call && call.operator() == Operator.OFFSET;
     }
 
     /** How many columns the key of its packed rows has. */
