@@ -344,6 +344,15 @@ paths:
         "200": {description: '{"trails": [{"second", "kind", "ms", "hops": [{"name", "ms", "peer"}]}]}', content: {application/json: {}}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/home:
+    get:
+      operationId: firstHome
+      summary: Name the node at which a new producer had best begin
+      x-roles: [read, ingest]
+      responses:
+        "200": {description: '{"node": "host:port"}', content: {application/json: {}}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/health:
     get:
       operationId: health

@@ -113,7 +113,7 @@ public final class MillraceClient implements AutoCloseable {
     /** Returns at once. An unknown stream is reported by the first records sent to it. */
     public Producer producer(String stream, ProducerOptions producerOptions) {
         Route sending = transport.requestRoute(producerOptions.entryNodes, producerOptions.ownConnections);
-        sending.connect();
+        sending.connect(producerOptions.spreads);
         Route describing = producerOptions.ownConnections > 0 ? sending : route;
         return new Producer(
                 stream,

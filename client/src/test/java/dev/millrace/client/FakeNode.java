@@ -12,8 +12,9 @@ import java.net.URISyntaxException;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
-/** A node on loopback that a test answers by hand, one request at a time. Only its readiness and its stream's columns are automatic. */
+/** A node on loopback that a test answers by hand, one request at a time. Only its readiness, its first home and its stream's columns are automatic. */
 final class FakeNode implements AutoCloseable {
     /** No test depends on this. It only turns a hang into a failure. */
     static final long PATIENCE_S = 30;
@@ -22,6 +23,7 @@ final class FakeNode implements AutoCloseable {
     private final BlockingQueue<Received> requests;
     private final AtomicInteger probes = new AtomicInteger();
     private volatile boolean answersProbes = true;
+    private volatile @Nullable String firstHome;
     private volatile String stream =
             "{'name':'s','columns':[{'name':'id','type':'INT'},{'name':'site','type':'VARCHAR'}]}";
 
@@ -41,12 +43,20 @@ final class FakeNode implements AutoCloseable {
         Received request =
                 new Received(this, exchange, exchange.getRequestBody().readAllBytes());
         boolean describes = request.path().matches("/v1/streams/[^/]+");
-        if (!describes && !request.path().equals("/v1/ready")) {
+        if (request.path().equals("/v1/home")) {
+            if (answersProbes) {
+                request.reply(firstHome == null ? 404 : 200, "{'node':'" + firstHome + "'}");
+            }
+        } else if (!describes && !request.path().equals("/v1/ready")) {
             requests.add(request);
         } else if (answersProbes) {
             probes.addAndGet(describes ? 0 : 1);
             request.reply(200, describes ? stream : "{}");
         }
+    }
+
+    void nameFirstHome(FakeNode home) {
+        firstHome = home.url().getAuthority();
     }
 
     URI url() {

@@ -272,6 +272,26 @@ class ProducerTest {
     }
 
     @Test
+    void aNewProducerBeginsAtTheHomeThatItsFirstNodeNames() throws Exception {
+        try (FakeCluster cluster = new FakeCluster(3)) {
+            FakeNode home = cluster.nodes.get(2);
+            cluster.nodes.forEach(node -> node.nameFirstHome(home));
+            for (int each = 0; each < 3; each++) {
+                int probes = home.probesAnswered();
+                Producer producer = cluster.client.producer("s", ProducerOptions.DEFAULTS.withOwnConnections(4));
+                while (home.probesAnswered() < probes + 2) {
+                    Thread.sleep(1);
+                }
+                CompletableFuture<Ack> ack = send(producer);
+                Received first = cluster.next();
+                assertThat(first.node()).isSameAs(home);
+                first.ack();
+                ack.get();
+            }
+        }
+    }
+
+    @Test
     void aProducerThatSurgesGoesToItsSecondNodeWithoutBeingTold() throws Exception {
         try (FakeCluster cluster = new FakeCluster(3)) {
             Producer producer = cluster.client.producer("s");

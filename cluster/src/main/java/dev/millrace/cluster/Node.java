@@ -261,6 +261,11 @@ public final class Node implements Backend {
     }
 
     @Override
+    public CompletableFuture<String> firstHome() {
+        return answer(reply -> reply.complete(parts.entrance.firstHome()));
+    }
+
+    @Override
     public CompletableFuture<Overview.Relayed> overview() {
         return answer(parts.overview::overview);
     }

@@ -106,6 +106,7 @@ final class Parts {
         ticks.addListener(new StolenTime(environment.clock(), messenger, ticks));
         Starts starts = new Starts(environment, messenger, ticks.view(), ticks.startId());
         log = new Log(environment, messenger, ticks);
+        control.judgeOwnHostBy(log.holdUps().pauses()::usualWaitMs);
         Transfers transfers = new Transfers(environment, messenger);
         tables = new TableHost(environment, ticks, log, messenger);
         sequencer.weighTablesWith(tables::loggedBytes);
@@ -173,7 +174,7 @@ final class Parts {
                 replicated ->
                         new RaftConsensus(environment, messenger, options.join(), options.awaitsInit(), replicated));
         status = new StatusService(
-                environment.loop(),
+                environment.loop(), environment.clock(),
                 messenger,
                 ticks,
                 sequencer,

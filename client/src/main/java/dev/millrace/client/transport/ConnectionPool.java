@@ -87,8 +87,8 @@ final class ConnectionPool {
         }
     }
 
-    boolean isEmpty() {
-        return size == 0;
+    int size() {
+        return size;
     }
 
     int idleCount() {

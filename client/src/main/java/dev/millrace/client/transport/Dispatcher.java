@@ -38,6 +38,7 @@ public final class Dispatcher {
     private static final long TASKS_BETWEEN_READS_MS = 5;
 
     private static final long OWN_STALL_MS = 5;
+    private static final int FIRST_CONNECTIONS = 2;
 
     private final Dispatcher host;
     private final EventLoop loop;
@@ -217,9 +218,10 @@ public final class Dispatcher {
      * connection that has asked something, so each carries a probe. A producer's first rows go beside a request for their columns.
      */
     void connectTo(Node node) {
-        if (poolFor(node).isEmpty() && node.health() == Node.Health.WELL) {
-            probe(node, found -> {});
-            probe(node, found -> {});
+        if (poolFor(node).size() < FIRST_CONNECTIONS && node.health() == Node.Health.WELL) {
+            for (int each = 0; each < FIRST_CONNECTIONS; each++) {
+                probe(node, found -> {});
+            }
         }
     }
 

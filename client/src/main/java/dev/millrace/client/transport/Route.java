@@ -1,5 +1,7 @@
 package dev.millrace.client.transport;
 
+import dev.millrace.records.MillraceException;
+import dev.millrace.records.wire.Bytes;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -12,6 +14,9 @@ public final class Route {
 
     /** A mark lasts for longer than this, and a node reads a head that has an age more slowly. */
     private static final long AGE_TOLD_EVERY_MS = 1000;
+
+    private static final Request FIRST_HOME = Request.get("/v1/home");
+    private static final long FIRST_HOME_WITHIN_MS = 2000;
 
     /** A request of this size, and so many times the usual one, is a surge. */
     private static final int LEAST_SURGE_BYTES = 32 << 10;
@@ -35,6 +40,7 @@ public final class Route {
     private @Nullable Node second;
 
     private int usualBytes;
+    private boolean hasSent;
     private boolean knowsNamedNodes = true;
     private long ageToldAtMs = Long.MIN_VALUE / 2;
 
@@ -52,9 +58,35 @@ public final class Route {
     }
 
     /** Safe from any thread. A lone address may be a balancer's, which connects to a node only for each request. */
-    public void connect() {
+    public void connect(boolean followsAdvice) {
         if (hasChoice()) {
-            dispatcher.execute(() -> dispatcher.connectTo(home));
+            dispatcher.execute(followsAdvice ? this::askForFirstHome : () -> dispatcher.connectTo(home));
+        }
+    }
+
+    /** Otherwise many producers' first requests would have most of a large cluster fold, each node with cold code and new connections. */
+    private void askForFirstHome() {
+        new Exchange(home, FIRST_HOME) {
+            @Override
+            void onReply(int httpStatus, Bytes replyBody) {
+                Node named = httpStatus == 200 ? nodeNamedIn(replyBody) : null;
+                if (named != null && !hasSent && isSteady(named)) {
+                    home = named;
+                }
+                dispatcher.connectTo(home);
+            }
+
+            @Override
+            void onNoReply(String reason, boolean mayHaveArrived) {}
+        }.startAtOnce(dispatcher, FIRST_HOME_WITHIN_MS);
+    }
+
+    /** It is only advice, so a reply that makes no sense names none. */
+    private @Nullable Node nodeNamedIn(Bytes reply) {
+        try {
+            return nodeAt(Json.field(Json.parseObject(reply), "node", String.class));
+        } catch (MillraceException malformed) {
+            return null;
         }
     }
 
@@ -175,6 +207,7 @@ public final class Route {
      * send meanwhile.
      */
     void leaveIfSurging(int bytes) {
+        hasSent = true;
         boolean surges = bytes >= LEAST_SURGE_BYTES && bytes >= SURGE * usualBytes;
         usualBytes = surges ? bytes : usualBytes + (bytes - usualBytes) / REQUESTS_REMEMBERED;
         if (surges && second != null && isSteady(second)) {

@@ -211,6 +211,11 @@ final class CheckedSession implements Session {
     }
 
     @Override
+    public CompletableFuture<String> firstHome() {
+        return checked(node::firstHome, Role.READ, Role.INGEST);
+    }
+
+    @Override
     public CompletableFuture<Overview.Relayed> overview() {
         return checked(node::overview, Role.READ);
     }

@@ -96,6 +96,9 @@ public interface NodeApi {
 
     CompletableFuture<ClusterStatus> status();
 
+    /** The address of a node at which a new producer had best begin. That is this one, unless it is outside the first pool of homes. */
+    CompletableFuture<String> firstHome();
+
     /** Rates and rankings, which the cluster works out only while it is asked about once a second. */
     CompletableFuture<Overview.Relayed> overview();
 

@@ -2,6 +2,7 @@ package dev.millrace.cluster.status;
 
 import dev.millrace.cluster.control.Controllers;
 import dev.millrace.cluster.definitions.Outdated;
+import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.sequencer.Sequencer;
@@ -46,6 +47,7 @@ public final class StatusService {
 
     public StatusService(
             Loop loop,
+            Clock clock,
             Messenger messenger,
             TickLink ticks,
             Sequencer sequencer,
@@ -63,11 +65,12 @@ public final class StatusService {
         this.control = control;
         view = ticks.view();
         culprits = new Culprits(view, control.reports());
-        messenger.answer(StatusRequest.class, ClusterStatus.class, (from, request, reply) -> {
+        PacedAnswers answers = new PacedAnswers(loop, clock);
+        messenger.answer(StatusRequest.class, ClusterStatus.class, (from, request, reply) -> answers.add(() -> {
             if (messenger.address().equals(sequencer.leader())) {
-                loop.contain(() -> reply.accept(describe(request.askedOf())), unanswered -> {});
+                reply.accept(describe(request.askedOf()));
             }
-        });
+        }));
     }
 
     public void status(CompletableFuture<ClusterStatus> reply) {

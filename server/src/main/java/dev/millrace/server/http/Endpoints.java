@@ -35,6 +35,7 @@ final class Endpoints {
             get("/console/{file}", ConsoleEndpoints::file),
             get("/metrics", NodeEndpoints::metrics, READ),
             get("/v1/slowest", NodeEndpoints::slowest, READ),
+            get("/v1/home", NodeEndpoints::home, READ, INGEST),
             get("/v1/health", NodeEndpoints::health),
             get("/v1/ready", NodeEndpoints::ready),
             post("/v1/nodes/{address}/drain", NodeEndpoints::drain, ADMIN),

@@ -34,7 +34,13 @@ final class NodeEndpoints {
 
     record SlowestReply(List<Slowest.Trail> trails) {}
 
+    record HomeReply(String node) {}
+
     private NodeEndpoints() {}
+
+    static Call home(Request request) {
+        return Call.withoutBody(() -> request.reply(request.node().firstHome(), HomeReply::new));
+    }
 
     static Call status(Request request) {
         return Call.withoutBody(() -> request.reply(request.node().status(), status -> status));

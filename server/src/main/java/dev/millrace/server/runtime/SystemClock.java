@@ -62,6 +62,11 @@ public final class SystemClock implements Clock {
     }
 
     @Override
+    public long loopCpuMs() {
+        return TimeUnit.NANOSECONDS.toMillis(threadCpuNanos());
+    }
+
+    @Override
     public OptionalLong backgroundCpuMs() {
         Long usedMs = ThreadCpu.OF_PROCESS.readMs().get(ThreadKind.BACKGROUND);
         return usedMs == null ? OptionalLong.empty() : OptionalLong.of(usedMs);

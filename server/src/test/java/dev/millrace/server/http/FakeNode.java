@@ -211,6 +211,11 @@ final class FakeNode implements Session, Gate {
     }
 
     @Override
+    public CompletableFuture<String> firstHome() {
+        return completedFuture("a:1");
+    }
+
+    @Override
     public CompletableFuture<ClusterStatus> status() {
         return completedFuture(new ClusterStatus(
                 "a:1",

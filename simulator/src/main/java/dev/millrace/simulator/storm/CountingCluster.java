@@ -123,6 +123,12 @@ public final class CountingCluster {
         return world.machine(addressOf(number));
     }
 
+    public String firstHome(int node) {
+        CompletableFuture<String> reply = nodes.get(node).firstHome();
+        world().runUntil(reply::isDone, 1000);
+        return reply.join();
+    }
+
     public @Nullable String takeSecondNode(int node, ProducerNumber number) {
         return nodes.get(node).takeSecondNode(number);
     }

@@ -75,6 +75,7 @@ public final class Entrance {
     private final Map<String, Long> fullUntilMs = new HashMap<>();
 
     private long overloadedUntilMs = Long.MIN_VALUE;
+    private int newcomers;
     private long rowsRunHere;
     private long rowsRoutedOn;
     private long rowsRunForOthers;
@@ -138,6 +139,11 @@ public final class Entrance {
     /** See {@link dev.millrace.cluster.access.NodeApi#takeSecondNode}. Safe from any thread. */
     public @Nullable String takeSecondNode(ProducerNumber number) {
         return producers.takeSecondNode(number);
+    }
+
+    /** See {@link dev.millrace.cluster.access.NodeApi#firstHome}. */
+    public String firstHome() {
+        return homes.forNewcomer(newcomers++);
     }
 
     public StepCounts counts() {

@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,13 +75,26 @@ public final class Homes {
     String secondFor(int tag) {
         return !view.topology().isSpacious()
                 ? null
-                : view.topology().homes().stream()
-                        .filter(this::isSound)
-                        .limit(Topology.FIRST_POOL)
+                : firstPool()
                         .filter(member -> !member.address().equals(address))
                         .min(orderOf(tag, this::reluctanceOf))
                         .map(Member::address)
                         .orElse(null);
+    }
+
+    /** This node, if it is a willing member of the first pool. Otherwise those take turns. */
+    String forNewcomer(int turn) {
+        List<String> willing = firstPool()
+                .filter(member -> reluctanceOf(member) == 0)
+                .map(Member::address)
+                .toList();
+        return !view.topology().isSpacious() || willing.isEmpty() || willing.contains(address)
+                ? address
+                : willing.get(Math.floorMod(HashCommon.mix(address.hashCode()) + turn, willing.size()));
+    }
+
+    private Stream<Member> firstPool() {
+        return view.topology().homes().stream().filter(this::isSound).limit(Topology.FIRST_POOL);
     }
 
     /** The nodes that may be sent requests, in order of id. */

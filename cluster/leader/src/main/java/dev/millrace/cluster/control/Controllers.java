@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** Keeps the nodes' reports, and has each of the leader's controllers review them a few times a second. */
 public final class Controllers implements Control {
@@ -98,6 +99,11 @@ public final class Controllers implements Control {
     /** Of use on the leader only. */
     public Progress progress() {
         return progress;
+    }
+
+    /** Tells it how long this node's tasks wait for its host. */
+    public void judgeOwnHostBy(LongSupplier usualWaitMs) {
+        lead.judgeOwnHostBy(usualWaitMs);
     }
 
     public Backups backups() {

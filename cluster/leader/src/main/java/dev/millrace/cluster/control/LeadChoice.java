@@ -5,6 +5,7 @@ import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Patience;
 import dev.millrace.cluster.view.Races;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /**
  * Passes the lead on when the leader's host is losing time. It is the one step that no race can go round, and such a spell is often over
@@ -23,6 +24,7 @@ final class LeadChoice {
     private final ClusterView view;
     private final Reports reports;
     private final Races races;
+    private LongSupplier hostWaitMs = () -> 0;
     private long keptForMs = SHORTEST_LEAD_MS;
     private long ledSince;
     private long offeredAt;
@@ -31,6 +33,10 @@ final class LeadChoice {
         this.view = view;
         this.reports = reports;
         this.races = races;
+    }
+
+    void judgeOwnHostBy(LongSupplier usualWaitMs) {
+        hostWaitMs = usualWaitMs;
     }
 
     void onLeaderChanged() {
@@ -43,14 +49,14 @@ final class LeadChoice {
         ledSince = view.time();
     }
 
-    /** The voters that should take over, if any should. A leader whose own cores are full would only pass its load on. */
+    /** The voters that should take over, if any should. Only what its host takes counts against the leader. Its own work would go with the lead, and a handover would add its stall to that. */
     List<String> quickerThan(String leader) {
         Member self = view.member(leader);
         if (self == null || view.time() - ledSince < keptForMs || !races.areOn()) {
             return List.of();
         }
-        long ownMs = delayMs(self);
-        if (ownMs < QUICKER_BY_MS || ownMs >= Reports.COLD_MS || !mayForgetSilences()) {
+        long ownMs = hostWaitMs.getAsLong() + reports.stolenPercent(self) / 2;
+        if (ownMs < QUICKER_BY_MS || reports.ownDelayMs(self) == Reports.COLD_MS || !mayForgetSilences()) {
             return List.of();
         }
         List<String> quicker = view.voters().stream()

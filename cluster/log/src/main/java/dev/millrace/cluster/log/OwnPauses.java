@@ -29,6 +29,7 @@ public final class OwnPauses {
     private long lastAtMs;
     private long count;
     private double usualWaitMs;
+    private long loopCpuMs;
 
     OwnPauses(Clock clock) {
         this.clock = clock;
@@ -36,7 +37,10 @@ public final class OwnPauses {
 
     /** Call it from a timer, with the time by which that is late. */
     void onRunAfter(long pauseMs) {
-        usualWaitMs += NEWEST_WEIGHT * (Math.max(0, Math.min(LONGEST_COUNTED_MS, pauseMs)) - usualWaitMs);
+        long cpuNowMs = clock.loopCpuMs();
+        long idleMs = pauseMs - (cpuNowMs - loopCpuMs);
+        loopCpuMs = cpuNowMs;
+        usualWaitMs += NEWEST_WEIGHT * (Math.max(0, Math.min(LONGEST_COUNTED_MS, idleMs)) - usualWaitMs);
         if (pauseMs > LEAST_MS) {
             if (clock.steadyMs() - lastAtMs > APART_MS) {
                 latestMs.clear();
@@ -49,7 +53,7 @@ public final class OwnPauses {
         }
     }
 
-    /** How long a task has lately had to wait for this node to run. */
+    /** How long a task has lately had to wait for this node to run, beyond what the loop's own work explains. */
     public long usualWaitMs() {
         return (long) usualWaitMs;
     }

@@ -35,6 +35,11 @@ public interface Clock {
         return steadyNanos();
     }
 
+    /** Called on the loop: the CPU time that its thread has used, or 0 where that is not known. */
+    default long loopCpuMs() {
+        return 0;
+    }
+
     /** The CPU time that the threads for background work have used, if that is known. It may read files, so the loop does not call it. */
     default OptionalLong backgroundCpuMs() {
         return OptionalLong.empty();
