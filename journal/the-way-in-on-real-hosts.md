@@ -14,3 +14,5 @@ There, each move of the storm still had a request wait 100 to 220 ms for credit,
 
 The waits for credit ended. On 48 machines the better half then holds the producers and also replicas, voters and subscribers, and is over half busy. The brief's 300 have room to keep those apart, but nodes that join the pool there are cold.
 So the last asks, on 300, whether avoiding robbed hosts still gains, again in turns, and where the time goes now.
+
+There, only the load's first seconds and the storm's onset missed, and each came with changes of leader. A fleet of 100, the smallest on which most nodes are outside the first pool, asks whether a steadier lead and a first home for each producer mend them.

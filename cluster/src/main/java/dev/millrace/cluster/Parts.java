@@ -174,7 +174,8 @@ final class Parts {
                 replicated ->
                         new RaftConsensus(environment, messenger, options.join(), options.awaitsInit(), replicated));
         status = new StatusService(
-                environment.loop(), environment.clock(),
+                environment.loop(),
+                environment.clock(),
                 messenger,
                 ticks,
                 sequencer,

@@ -66,11 +66,14 @@ public final class StatusService {
         view = ticks.view();
         culprits = new Culprits(view, control.reports());
         PacedAnswers answers = new PacedAnswers(loop, clock);
-        messenger.answer(StatusRequest.class, ClusterStatus.class, (from, request, reply) -> answers.add(() -> {
-            if (messenger.address().equals(sequencer.leader())) {
-                reply.accept(describe(request.askedOf()));
-            }
-        }));
+        messenger.answer(
+                StatusRequest.class,
+                ClusterStatus.class,
+                (from, request, reply) -> answers.add(() -> {
+                    if (messenger.address().equals(sequencer.leader())) {
+                        reply.accept(describe(request.askedOf()));
+                    }
+                }));
     }
 
     public void status(CompletableFuture<ClusterStatus> reply) {

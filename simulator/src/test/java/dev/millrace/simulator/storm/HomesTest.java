@@ -200,11 +200,14 @@ class HomesTest {
         cluster = new CountingCluster(1, 100, "default", 1, 1);
         offer(4500, true, producer -> producer);
 
-        List<String> firsts = IntStream.range(0, 100).mapToObj(cluster::firstHome).toList();
+        List<String> firsts =
+                IntStream.range(0, 100).mapToObj(cluster::firstHome).toList();
 
         assertThat(firsts.stream().distinct()).hasSize(24);
-        assertThat(entries).satisfies(homes -> IntStream.of(homes)
-                .forEach(home -> assertThat(firsts.get(home)).isEqualTo(cluster.machine(home).address())));
+        assertThat(entries)
+                .satisfies(homes -> IntStream.of(homes)
+                        .forEach(home -> assertThat(firsts.get(home))
+                                .isEqualTo(cluster.machine(home).address())));
     }
 
     /** Slices of 3 ms are too short to be seen as stalls. */

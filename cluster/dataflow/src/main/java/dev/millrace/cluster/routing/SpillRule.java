@@ -17,6 +17,9 @@ final class SpillRule {
     /** A delay that has not lasted this long is a hiccup. Were each to move producers, they would sink faster than they climb. */
     static final long LASTING_MS = 400;
 
+    /** A producer that is told to move has sent about this long before it has heard, so it is told that much sooner. */
+    private static final long MOVE_TAKES_MS = 100;
+
     /** What the rule knows of the nodes. */
     interface Knowledge {
         Homes.Place placeIn(int tag);
@@ -72,7 +75,7 @@ final class SpillRule {
             return null;
         }
         // A move is not worth making for a hiccup.
-        if (job.canMove() && !hasLasted(job.blame() * known.spareCpuShare())) {
+        if (job.canMove() && !hasLasted(job.blame() * known.spareCpuShare(), LASTING_MS - MOVE_TAKES_MS)) {
             return null;
         }
         Member best = null;
@@ -88,12 +91,12 @@ final class SpillRule {
     }
 
     boolean keepsTaker(Job job, double takerDelayMs) {
-        return isWorthAHop(job, takerDelayMs) && hasLasted(job.blame());
+        return isWorthAHop(job, takerDelayMs) && hasLasted(job.blame(), LASTING_MS);
     }
 
     /** The surer it is that the delay is the producers' doing, the sooner they move. */
-    private boolean hasLasted(double blame) {
-        return slowSinceMs <= known.nowMs() - (long) ((1 - blame) * LASTING_MS);
+    private boolean hasLasted(double blame, long lastingMs) {
+        return slowSinceMs <= known.nowMs() - (long) ((1 - blame) * lastingMs);
     }
 
     /** Nodes that are all busy would only trade requests, and pay for the hops. */
