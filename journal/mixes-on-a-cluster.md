@@ -4,7 +4,7 @@
 
 ## The cores
 
-These are single runs with a calm of 20 s, on a 32-core EPYC VM that ran two clusters side by side. Each cell is the calm, and then the storm.
+These are single runs with a calm of 20 s, on a 32-core EPYC VM that ran two clusters side by side. Each cell is the calm, and then the storm. `services` had all the changes below, and the other two lacked the pools, the drill and the turns.
 
 | Cores | `utility`, 1M/s | `services`, 1M/s | `varied`, 600,000/s |
 |---|---|---|---|
@@ -17,6 +17,18 @@ These are single runs with a calm of 20 s, on a 32-core EPYC VM that ran two clu
 
 So under half of the cores are left for folding, and a record would have to cost under 1.8 µs. It costs 3 to 4 in a storm, and 7 to 14 in a calm. **The calm is the harder part.** Its rows come from every site, so its texts are new
 and its folds are not in the cache, and each small block still pays for some 550 templates. Its code is cold too. A cluster that falls behind there sends its producers' backlog as small requests, and is slow to recover.
+
+No run passed the verdict, and none that reached its check had a wrong or missing window. These are the p99 of the worst 5 s, in ms, at seed 7.
+
+| Mix and rate | The calm | The storm | The host |
+|---|---|---|---|
+| `varied`, 600,000/s | 4,735 | 311 | Quiet |
+| `varied`, 1.2M/s | | It took the rate, and was stopped before its check | Some time stolen |
+| `utility`, 1M/s | 10,943 | 8,383, while it caught up | Quiet |
+| `services`, 1M/s | 6,591 | 11,135 | Quiet |
+| `utility`, 300,000/s, with all the changes | 12,927 | 13,375. It took the rate | A load average of 120, and a cold driver |
+
+In four rounds of six the host stole time, and most clusters then fell 10 to 30 s behind. The two worst rounds were both of the build with all the changes, and its `utility` and `varied` did far worse in them. The stolen time was three times as much or more there, so no clean pair shows what the drill and the turns do to those two mixes.
 
 ## What was changed
 
@@ -42,5 +54,6 @@ Figures are one thread's CPU time for 40,000 queries, with old and new side by s
 ## What is left
 
 - The first block of a new index costs 120 to 250 ms even in compiled code: splitting leaves, reviewing checks, and trying plans for a sweep. No part is over a quarter. A cold node took 1.4 s over it.
+- In one run a request waited 1,019 ms for credit in a second whose folds took 48. The likely cause is that a block's fixed cost is counted against its rows. That was not traced.
 - The profile of `utility` is flat. A row has 40 keys, 25 routes, 9 leaves and 6 residuals, since each spelling of its site is a dimension, and measured time has an index of its own.
 - Windows have no rings. Alarms that share rows, a text in `FILTER`, and `INCREASE` under a `WHERE` on another column are still cliffs.
