@@ -27,7 +27,10 @@ Its rows are acknowledged, but nothing reads them until the commit, so a loss am
 
 ## Left as it is
 
+- The commit is one step, and a stream's results cannot pass it, nor those of the streams that share its shards. It takes [about 1.5 s for a million rows that change](../docs/tables.md#replacing-all-the-rows), and took up to 9 s on cores that were shared with other work.
+  To end that wait, each node would work out the new table before the commit, which would then only have to name it.
 - The staged rows' log is kept only until the table has been saved. If every saved copy of a table is then lost, it cannot be rebuilt from its own log across the replacement, whatever its `retention`.
+- Replacements that follow each other within some 20 s each keep their staged table. A commit for which those leave no room gets 413, though it would fit later. Seed 7000045 made 86 in 18 s on a heap of 1 MiB, so the simulator now makes fewer there.
 - A table's log does not show a replacement as rows.
 - An alarm over a `SELECT *` of a join cannot be replaced in place once the table has gained a column, since its rows then differ.
 - `run` takes `ADD COLUMN`, but has no replacements.

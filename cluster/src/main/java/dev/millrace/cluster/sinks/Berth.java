@@ -36,7 +36,7 @@ interface Berth {
 
     void fail(Submission.FailSink failure, Runnable then);
 
-    /** @param reachedAt about the time of the log that the cursor stands at */
+    /** The cursor stands at about {@code reachedAt} in the log's time. */
     void subscribe(Cursor cursor, long reachedAt, Subscriber subscriber, CompletableFuture<Subscription> reply);
 
     /** With no lookup, it gives all that is raised. */

@@ -297,7 +297,8 @@ final class PatternAttempt implements SinkRun, Poster.Owner {
             if ((saved != null && (!saved.position().isOver() || saved.parcel() != null))
                     || branches.has(entry.alarm())) {
                 continue;
-            } else if (view.catalog().rememberedLives(entry.alarm()).isEmpty()) {
+            }
+            if (view.catalog().rememberedLives(entry.alarm()).isEmpty()) {
                 forgotten.add(entry.alarm().key());
             } else if (hasNewLoss && saved != null) {
                 branches.remind(entry.alarm());

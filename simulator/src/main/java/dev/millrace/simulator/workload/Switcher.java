@@ -31,6 +31,9 @@ final class Switcher {
     private final History history;
     private final boolean reshapes;
     private final OrderedRows rows = new OrderedRows();
+    /** Each keeps a table until the next cut, so too many are rightly refused. */
+    private int replacementsLeft;
+
     private int answered;
     private int addedColumns;
     private boolean busy;
@@ -38,6 +41,7 @@ final class Switcher {
     /** @param reshapes it also adds columns, and replaces all the rows */
     Switcher(Fleet fleet, History history, boolean reshapes) {
         this.reshapes = reshapes;
+        replacementsLeft = !reshapes ? 0 : fleet.shape().heapBytes() < 4 << 20 ? 20 : 200;
         this.fleet = fleet;
         this.history = history;
         dice = fleet.dice();
@@ -55,7 +59,8 @@ final class Switcher {
         if (reshapes && addedColumns < ADDED_TYPES.size() && dice.chance(0.1)) {
             String type = ADDED_TYPES.get(addedColumns++);
             sql("ALTER TABLE t ADD COLUMN added" + addedColumns + " " + type, result -> busy = false);
-        } else if (reshapes && dice.chance(0.3)) {
+        } else if (replacementsLeft > 0 && dice.chance(0.3)) {
+            replacementsLeft--;
             sql("ALTER TABLE t BEGIN REPLACE", begun -> stage(begun.name(), new OrderedRows()));
         } else {
             writeOne();
