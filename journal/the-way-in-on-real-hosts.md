@@ -10,7 +10,7 @@ Where do those requests wait, and is 0.6.0 better or worse than 0.5.0 on the sam
 Temporary logging gave each slow request's attempts in the client, and its holds and hops at each node. A small program beside each node and driver logged every core's stalls and stolen time, and sent a bare UDP echo 50 times a second.
 Another sampled each thread's CPU and the host's packets by 25 ms of the second. All nodes had two cores, the storm went from 2M to 10M records a second, and no run had a wrong or missing window. **None passed the verdict.**
 
-Fleets differ far more than builds do: the median host lost from 2 to 15% of its time. So a rule was switched on and off every 5 or 15 s within one run, where that was possible.
+Fleets differ far more than builds do: the median host lost from 2 to over 10% of its time. So a rule was switched on and off every 5 or 15 s within one run, where that was possible.
 
 | Fleet | Drivers | Asked | The storm's worst 5 s; the calm's |
 |---|---|---|---|
@@ -37,7 +37,7 @@ We had believed that stolen time moves too fast to choose by. It does move, but 
 
 | The 24 homes are | Their mean | The worst of them, in the median second |
 |---|---|---|
-| The first 24 | About 15% | 55% |
+| The first 24 | 14% | 55% |
 | Those with the fewest stalls of 8 ms or more, over 3 s | 8.7% | 31% |
 | **Those with the least stolen time, over 3 s** | 4.9% | 14% |
 | The same over 1 s; 8 s; 20 s | 4.7; 5.4; 6.0% | 16; 17; 23% |
@@ -56,10 +56,10 @@ On 48 machines the better half also has replicas, voters and subscribers, and be
 **A refusal that never ended.** After one `out_of_order`, a producer that sent every 20 ms had each new request follow an attempt that was already doomed. So all its requests were sent twice, for tens of seconds. That was 6% of the storm's slow requests, and 14,000 of 63,000 in a run with two changes of leader.
 Followers are now sent again as soon as their predecessor is.
 
-**Each move of the storm.** A region's 25 producers share a calm home, and sent it 56 MB/s until its replies had moved them. A request then waited 75 to 226 ms for credit at 11 moves of 12. With a second node named beforehand, the five moves of the next fleet had 2 to 76.
+**Each move of the storm.** A region's 25 producers share a calm home, and sent it 56 MB/s until its replies had moved them. A request then waited 75 to 226 ms for credit at 10 moves of 12. With a second node named beforehand, the five moves of the next fleet had 2 to 76.
 Spreading each region over eight homes all the time would do the same, but it multiplies every calm partial.
 
-**Changes of leader.** On 300 machines the lead changed four times in the load's first 5 s, and again just as ten drivers asked for `status` at the onset. Each cost 250 to 600 ms, and they made all of that run's marks. The leader had been late through its own work, which goes with the lead.
+**Changes of leader.** On 300 machines the lead changed four times in the load's first 5 s, and again just as ten drivers asked for `status` at the onset. Each cost 250 to 600 ms, which is enough to mark windows. The leader had been late through its own work, which goes with the lead.
 Now only a wait that the loop's CPU time does not explain counts, and `status` is answered between ticks.
 
 **The first requests.** They entered at 200 of the 300 nodes, which all folded with cold code and new connections. A new producer now asks for a node of the first pool. A redirect of its first request would serve clients that send at once too, but 0.5.0's would take it for a failure.
