@@ -172,6 +172,11 @@ public final class Node implements Backend {
     }
 
     @Override
+    public void noteFollower(ProducerNumber number) {
+        environment.loop().executeSoon(() -> parts.entrance.noteFollower(number));
+    }
+
+    @Override
     public void noteAge(String name, long ageMs) {
         environment.loop().executeSoon(() -> {
             ClusterView view = parts.ticks.view();

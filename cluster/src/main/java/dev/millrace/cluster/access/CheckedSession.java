@@ -34,6 +34,7 @@ import dev.millrace.records.wire.Bytes;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -120,9 +121,18 @@ final class CheckedSession implements Session {
 
     @Override
     public void noteStripe(ProducerNumber number) {
+        noteOfProducer(number, node::noteStripe);
+    }
+
+    @Override
+    public void noteFollower(ProducerNumber number) {
+        noteOfProducer(number, node::noteFollower);
+    }
+
+    private void noteOfProducer(ProducerNumber number, Consumer<ProducerNumber> note) {
         var unused = checked(
                 () -> {
-                    node.noteStripe(Objects.requireNonNull(own(number)));
+                    note.accept(Objects.requireNonNull(own(number)));
                     return CompletableFuture.completedFuture(null);
                 },
                 Role.INGEST);

@@ -50,6 +50,9 @@ public interface NodeApi {
     /** The request that is about to come is one of those that its producer deals over several nodes. */
     void noteStripe(ProducerNumber number);
 
+    /** The producer of the request that is about to come goes where replies tell it to, so not even its first requests need be passed on. */
+    default void noteFollower(ProducerNumber number) {}
+
     /** Takes the last {@code accepted_at} that a writer was given. If this log never had that tick, it tells of the loss and gives its stretch. */
     CompletableFuture<Witnesses.Verdict> hearWitness(long acceptedAt, @Nullable String givenBy);
 

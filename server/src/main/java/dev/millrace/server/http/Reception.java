@@ -78,8 +78,7 @@ final class Reception {
     }
 
     private CompletableFuture<Admitted> admit(Route route, Request request) {
-        Client client =
-                new Client(address, prefersToWait(request.headers()), RecordsEndpoint.followsAdvice(request.headers()));
+        Client client = new Client(address, prefersToWait(request.headers()));
         String secret = secretIn(request.headers());
         CompletableFuture<Session> admission = bringsRecords(route)
                 ? site.gate().admitProducer(secret)

@@ -10,7 +10,6 @@ import dev.millrace.records.MillraceException;
 import dev.millrace.records.Pipelining;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.wire.Bytes;
-import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.util.AsciiString;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -31,13 +30,12 @@ record RecordsEndpoint(Session node, String stream, boolean followsAdvice, Execu
     private static final AsciiString STRIPED = AsciiString.cached(Pipelining.STRIPED);
     private static final AsciiString FOLLOWS_NEXT_NODE = AsciiString.cached("Follows-Next-Node");
 
-    static boolean followsAdvice(HttpHeaders headers) {
-        return headers.containsValue(FOLLOWS_NEXT_NODE, "true", true);
-    }
-
     static Call ingest(Request request) {
         IngestHead head = IngestHead.of(request.headers(), request.url());
-        boolean follows = followsAdvice(request.headers());
+        boolean follows = request.headers().containsValue(FOLLOWS_NEXT_NODE, "true", true);
+        if (follows && head.number() != null) {
+            request.node().noteFollower(head.number());
+        }
         RecordsEndpoint endpoint = new RecordsEndpoint(request.node(), request.name(), follows, request.thread());
         boolean hasAge = request.headers().contains(AGE);
         if (hasAge) {

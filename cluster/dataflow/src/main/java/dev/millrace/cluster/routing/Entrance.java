@@ -131,6 +131,14 @@ public final class Entrance {
         }
     }
 
+    /** See {@link dev.millrace.cluster.access.NodeApi#noteFollower}. */
+    public void noteFollower(ProducerNumber number) {
+        Producer producer = producers.of(number);
+        if (producer != null) {
+            producer.noteThatItFollows();
+        }
+    }
+
     /** See {@link dev.millrace.cluster.access.NodeApi#nextNode}. Safe from any thread. */
     public @Nullable String nextNode(ProducerNumber number, boolean follows) {
         return producers.nextNode(number, follows);
@@ -210,7 +218,6 @@ public final class Entrance {
                     : null;
             if (producer != null) {
                 producer.hearTag(leg.tag());
-                producer.hearOf(request.client());
             }
             isStriped = producer != null
                     && number != null

@@ -1,6 +1,5 @@
 package dev.millrace.cluster.routing;
 
-import dev.millrace.cluster.admission.Client;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.FadingSum;
 import dev.millrace.cluster.runtime.MemoryAccount;
@@ -167,11 +166,8 @@ final class Producers {
             return sequence <= stripedThrough;
         }
 
-        /** Before its first reply, or its first requests would be passed on. */
-        void hearOf(Client client) {
-            if (client.followsAdvice() && !follows) {
-                follows = true;
-            }
+        void noteThatItFollows() {
+            follows = true;
         }
 
         boolean follows() {

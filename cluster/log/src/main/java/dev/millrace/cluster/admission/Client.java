@@ -5,15 +5,10 @@ package dev.millrace.cluster.admission;
  *
  * @param address where it came from, with no port, or empty if that is not known
  * @param prefersToWait it would only send a refused request again, so keeping that in line is both quicker and cheaper
- * @param followsAdvice it sends its next request where a reply tells it to
  */
-public record Client(String address, boolean prefersToWait, boolean followsAdvice) {
+public record Client(String address, boolean prefersToWait) {
     public static final Client UNKNOWN = new Client("", false);
 
     /** The node itself, with results for a derived stream. */
     public static final Client OWN = new Client("", true);
-
-    public Client(String address, boolean prefersToWait) {
-        this(address, prefersToWait, false);
-    }
 }
