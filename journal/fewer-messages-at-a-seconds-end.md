@@ -57,3 +57,13 @@ One run of 12 one-core nodes changed the rule with each second, since the host s
 The rate is now 10 kB a millisecond for each core, up to the old 25.
 
 The same run gave the optimising compiler `SCHED_IDLE` in every other second. The last fold ended at 59 and 68 ms with it, and at 58 and 65 without, so that is not what folds wait for.
+
+## What is left on one core
+
+One run of 12 one-core nodes at 2.5M/s, with these changes to hands and to the bulk, logged each step of the hot shard's way. These are the ranges over seven seconds of its storm, in ms after the second.
+
+| The last fold | The last dealing | The reducers' last merge, of about 700 kB, takes | Joined | Closed |
+|---|---|---|---|---|
+| 13 to 37 | 15 to 41 | About 10 at best, and up to 40 in the median reducer | 47 to 66 | About 22 later |
+
+That merge needs about 4 ms of CPU. It probably waits for the core, since the same node is then closing its small shards and writing their windows. The next thing to try is to put dealing and a hand's last merge ahead of that work.
