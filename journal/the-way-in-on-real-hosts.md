@@ -65,6 +65,10 @@ Now only a wait that the loop's CPU time does not explain counts, and `status` i
 **The first requests.** They entered at 200 of the 300 nodes, which all folded with cold code and new connections. A new producer now asks for a node of the first pool. A redirect of its first request would serve clients that send at once too, but 0.5.0's would take it for a failure.
 With this and the steadier lead, the 100 machines' first second had its slowest batch at 297 ms and its slowest shard at 125, against 1,129 and 841 on the 300. Its delay was that of three drivers which lost 50 to 58%.
 
+## The brief's run
+
+Do the steadier lead and first homes let 300 machines pass, and what does a rack that is lost at the peak cost? No smaller fleet is the brief's.
+
 ## What is left
 
 - **The whole second's burst.** Nearly all slow requests are sent from 25 ms before a second's end to 200 ms after it. A hot home then has 12% of its two cores idle, and its loop waits twice as long as it runs.

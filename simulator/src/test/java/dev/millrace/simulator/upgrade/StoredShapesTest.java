@@ -16,6 +16,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -27,6 +28,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 final class StoredShapesTest {
     private static final Path SHAPES = Path.of("src/test/resources/shapes");
+    private static final Path MESSAGES = Path.of("src/test/resources/messages/0.5.0.txt");
     private static final String PACKAGE = "dev.millrace.";
     private static final String APPENDED = "appended ";
 
@@ -100,6 +102,19 @@ final class StoredShapesTest {
     @ParameterizedTest
     @MethodSource("releases")
     void storedTypesKeepTheirShapes(Path release) throws IOException {
+        assertKept(release);
+    }
+
+    /** Nodes of the release before run beside these, so what they send must read as it did. */
+    @Test
+    void theMessagesOfTheReleaseBeforeKeepTheirShapes() throws IOException, ClassNotFoundException {
+        for (String line : Files.readAllLines(MESSAGES)) {
+            describe(Class.forName(PACKAGE + line.split(": ", 2)[0]));
+        }
+        assertKept(MESSAGES);
+    }
+
+    private static void assertKept(Path release) throws IOException {
         assertThat(Files.readAllLines(release))
                 .isNotEmpty()
                 .filteredOn(line -> {
