@@ -20,7 +20,7 @@ The tools were async-profiler, and a temporary line from each node every second:
 | At a high rate the last 70 ms of a second meet nearly every group, so sending the bulk ahead doubled the merging | After a try in vain, it rests for 16 epochs | Not measured alone. With the row above, merging and finishing took 0.34 cores at 25M/s, against 0.52 at 18M/s |
 | With 20 to 28% of the time stolen and 8% idle, nodes took their cores to have room. They sent 10 to 17 partials a second and reran 1M rows | Shared cores are judged by the time that the host gave | Not measured alone, since no two runs met the same theft |
 
-The nanoseconds are from the profile of `EngineBenchmark`, with old and new taking turns on one core. Its whole fold went from 76 to 72 ns. In a cluster at 20M/s, all of these together took folding from 2.01 to 1.55 cores.
+The nanoseconds are from the profile of `EngineBenchmark`, with old and new taking turns on one core. Its whole fold went from 76 to 72 ns. In a cluster at 20M/s, all of these together took folding from 2.01 to 1.55 cores, though those two runs were on different VMs of one kind.
 
 ## What did not
 
