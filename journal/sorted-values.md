@@ -45,6 +45,9 @@ Choosing the form by the number of values would avoid that, but a fold that grew
 | A window shares the fold's keys, and does not copy them into a table of its own | `p95-by-meter` 2,243 to 1,619 |
 | On a real node, where the query is sliced: comparing keys with the slices' bounds by their first eight bytes | Dealing rows to slices fell from 1.27 times the cost of hashing them to 0.75, in one profile of each |
 
+On one real node of three cores at about 1.75M records a second, the p95's results were at worst 8.0 s behind before and 2.4 s after. Over 40 s the lag stayed at 2 to 3.5 s and did not grow, with 1.6 cores in use. The query
+runs in slices in the background there, and why they stay behind was not found. `run` gave a p95 and a distinct count of 5M rows in 9.7 s, against 36.9 in release 0.5.0, with the same output.
+
 Half of what is left is the fold, which hashes each pair of a key and a value. It runs once and on any node, where a shard runs three times, so it was left alone.
 
 ## Sessions

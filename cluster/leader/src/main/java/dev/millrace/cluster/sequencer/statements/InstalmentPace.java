@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * How much of a long request one tick may apply. A batch waits until its worker has learnt every earlier query of its stream, and nobody
- * can subscribe to a new query before the reply. So new queries come as fast as a share of one worker's time can learn them. Other
+ * can subscribe to a new query before the reply. So new queries come as fast as a share of one worker's time can learn them, if that is soon over. Other
  * requests go at a fixed pace, and so do those of earlier editions.
  *
  * @param learning null unless the leader has said
@@ -39,6 +39,9 @@ public record InstalmentPace(long time, boolean isBesideRecords, Decision.@Nulla
     /** For so long after a whole second, most windows are on their way. */
     private static final long CLOSING_MS = 150;
 
+    /** The first results of a longer request are late anyway, so hurrying it would only delay the others. */
+    private static final long LONGEST_HURRIED_MS = 600;
+
     /** A request that begins by this point of a second can be over, and subscribed to, before most of its queries' first windows end. */
     private static final long LATEST_BEGINNING_MS = 450;
 
@@ -63,9 +66,10 @@ public record InstalmentPace(long time, boolean isBesideRecords, Decision.@Nulla
         Decision.Learning said = Objects.requireNonNull(learning);
         int percent = isBesideRecords ? Math.max(LEAST_PERCENT, MOST_PERCENT * said.sparePercent() / 100) : 100;
         long nanosEach = Math.max(LEAST_NANOS_EACH, said.nanosEach() * 100 / percent);
-        long ms = statements < LearningCost.FEWEST_CHANGES && isBesideRecords
-                ? GAP_BESIDE_RECORDS_MS
-                : (statements * nanosEach + 999_999) / 1_000_000;
+        long ms = (statements * nanosEach + 999_999) / 1_000_000;
+        if (isBesideRecords && (statements < LearningCost.FEWEST_CHANGES || ms * instalments > LONGEST_HURRIED_MS)) {
+            ms = Math.max(ms, GAP_BESIDE_RECORDS_MS);
+        }
         return Math.max(before, time - GAP_MS)
                 + Math.max(1 + bytes / BYTES_A_MS, Math.min(ms, LONGEST_MS / instalments));
     }

@@ -44,6 +44,11 @@ class InstalmentPaceTest {
         assertThat(msFor(10, 100, false, full)).isLessThan(100);
     }
 
+    @Test
+    void aRequestThatCannotBeSoonOverIsNotHurried() {
+        assertThat(msFor(100, 100, true, roomy(20_000))).isGreaterThan(7500);
+    }
+
     private static Decision.Learning roomy(long nanosEach) {
         return new Decision.Learning(nanosEach, 100);
     }
