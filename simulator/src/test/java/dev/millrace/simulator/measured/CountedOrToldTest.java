@@ -84,13 +84,13 @@ final class CountedOrToldTest {
         assertResumedAmongNotices();
     }
 
-    /** A query is cut by key only once it has a fork to itself, so there are few. */
+    /** A query is cut by key only once it has a fork to itself, and only while cores are left for more forks. */
     @Test
     void whileWindowsAreSplitByKey() {
         tracers = stream -> Tracer.allOn(stream).stream()
                 .filter(tracer -> tracer.name().matches("(tumble|rollup|rare|replaced)_.*"))
                 .toList();
-        start(1, dice -> Shape.ofNodes(3).withShardBudget(1));
+        start(1, dice -> new Shape(5, 0, 16, AMPLE_HEAP_BYTES, 1));
         world.runFor(30_000);
         finish(() -> true);
 
