@@ -117,6 +117,7 @@ Each file records one design decision: the problem, what was tried and measured,
 - [promise-check-0.5.0-fifth](promise-check-0.5.0-fifth.md): A fifth, with tokens, sinks and restores
 - [promise-check-0.6.0](promise-check-0.6.0.md): A promise check of 0.6.0, with sick machines and a roll from 0.5.0
 - [promise-check-0.6.0-routing](promise-check-0.6.0-routing.md): A second, of the races, the one route for partials and the new engine
+- [promise-check-0.6.0-speed](promise-check-0.6.0-speed.md): A third, of the last work on speed, sinks of many alarms and tables that change
 - [promise-checker](promise-checker.md): A second, black-box checker
 - [promises-again](promises-again.md): Checking every promise again
 - [prompt-in-overload](prompt-in-overload.md): Keeping accepted records prompt in an overload
