@@ -47,7 +47,7 @@ Each was switched on and off from second to second inside one run, so the figure
 |---|---|---|---|---|---|
 | As it was | 28 | 53 | 33; 46 | 31 | |
 | **A second tick** for a batch whose sender missed the last round | 28 | 55 | 32; 35 | 27 | Kept, at the shortest period only. It makes one tick more in a hundred |
-| **No gathering** | 32 | 51, and 38 for the median row against 43 | 34; 46 | 30 | Kept while the cores have room |
+| **No gathering** | 32 | 51, and 38 for the median row against 43 | 34; 46 | 30 | Taken in, and then out again. See the last table |
 | The bulk of a partial goes twice as early | 36 | 59 | 32; 38 | 33 | Worse, since the rest is then larger |
 | It does not go ahead at all | 43 | 72 | 36; 40 | 31 | Much worse |
 | No gap between polls | 28 | 53 | 32; 41 | 28 | Within the noise |
@@ -63,8 +63,35 @@ Those two rows on partials showed what to do. A round is durable about 1 ms afte
 
 | Not kept | Why |
 |---|---|
-| `SCHED_BATCH`, `SCHED_IDLE` or yielding for the computing threads; slices of 0.2 ms for the others | A trace shows a loop losing its core for 3.5 ms to the very thread that it has woken. But on the robbed VM none of these gained in both of two runs, and Java 17 cannot set them itself |
+| `SCHED_BATCH`, `SCHED_IDLE` or yielding for the computing threads; slices of 0.2 ms for the others | A trace shows a loop losing its core for 3.5 ms to the very thread that it has woken. But none gained in both of two runs on the robbed VM, the first and the last gained nothing on the quiet one, and Java 17 cannot set them itself |
 | Eight collector threads; no survivor space | Pauses of 6.8 and 7.3 ms at the median against 7.9 and 8.9, in one run each. The first stops the other nodes on the same cores too |
 | A young generation of 1,200 MB | A third as many pauses, of 10 ms. The worst 5 s stayed at 101 |
 | A second tick at longer periods | On 40 simulated nodes the median ack stayed at 40 ms. And such a period means that CPU is short |
 | Making the round the unit of ingest | The kernel's sends of acks are a tenth of all CPU, and stay. All of routing, admitting and packing on the loop is 4%, and nothing else there is over 1% by itself |
+
+## The outcome
+
+These alternated on the quiet VM, with `bench storm --nodes 3 --cpus 18-25 --driver-cpus 26-31 --rate 2e6 --warmup 20 --seconds 20`. All passed, with every answer right. The later build did no gathering, and had other changes to routing.
+
+| p99 | The storm's worst 5 s | The calm's | Alerts | Cores without the compilers |
+|---|---|---|---|---|
+| Before | 97; 104; 112 | 160; 152; 146 | 50; 46; 50 | 3.04; 2.99; 3.08 |
+| After | 83; 80; 108 | 123; 120; 119 | 44; 43; 55 | 2.79; 2.80; 3.15 |
+
+**So the aims of 70 ms, alerts of 30 and 2.5 cores are missed.** The burst is sooner but no smaller, and the slowest acceptance is still over 30.
+
+| Switched by the second, 8 to 11 seconds each | Decoded: median row; p99 | Longest acceptance | Sum | Cores |
+|---|---|---|---|---|
+| 2M/s, as it was | 46; 57 | 34 | 92 | 3.18 |
+| With the second tick, and partials at the tick before | 37; 48 | 31 | 81 | 3.29 |
+| And no gathering | 30; 47 | 36 | 81 | 3.25 |
+| 10M/s, as it was | 56; 69 | 37 | 105 | 4.47 |
+| With the second tick, and partials at the tick before | 46; 57 | 34 | 92 | 4.50 |
+| And no gathering | 42; 58 | 38 | 97 | 4.67 |
+| 9,000 subscribers, gathering | 70; 115 | 47 | 164 | 4.98 |
+| No gathering | 66; 127 | 53 | 179 | 4.99 |
+
+Once partials go early, writing each shard's windows at once helps only the median, and its writes hold up the next round. So gathering stays.
+
+The run with 9,000 subscribers passed, with a worst 5 s of 195 ms in the storm and 287 in the calm. The collector took 0.05 cores, where it had taken 0.67 in a run that failed with 443 in the calm.
+That is one run, and it has little to spare: in the load's first 4 s the nodes paused for up to 79 ms.

@@ -16,13 +16,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class GatheredWindowsTest {
     private static final int QUERIES = 32;
 
-    /** Of the two cores. */
-    private static final double BUSY = 0.75;
-
     @ParameterizedTest
     @ValueSource(ints = {1, 3})
-    void onABusyNodeShardsThatCloseCloseTogetherShareOneWrite(int nodes) {
-        List<List<ShardId>> writes = writesOfASecond(nodes, 200, BUSY);
+    void shardsThatCloseCloseTogetherShareOneWrite(int nodes) {
+        List<List<ShardId>> writes = writesOfASecond(nodes, 200);
 
         assertThat(writes).hasSize(1);
         assertThat(writes.get(0).stream().distinct()).hasSizeGreaterThan(4);
@@ -30,16 +27,11 @@ class GatheredWindowsTest {
 
     @Test
     void noneWaitsForOneThatIsLate() {
-        assertThat(writesOfASecond(1, 20_000, BUSY)).hasSizeGreaterThan(1);
-    }
-
-    @Test
-    void aNodeWithCpuToSpareWritesEachShardsWindowsAsTheyCome() {
-        assertThat(writesOfASecond(1, 200, 0)).hasSizeGreaterThan(1);
+        assertThat(writesOfASecond(1, 20_000)).hasSizeGreaterThan(1);
     }
 
     /** The shard of each window. */
-    private static List<List<ShardId>> writesOfASecond(int nodes, long taskMicros, double busyShare) {
+    private static List<List<ShardId>> writesOfASecond(int nodes, long taskMicros) {
         Scene scene = new Scene(nodes, "SELECT id FROM s WHERE id < 0");
         List<Cursor> cursors = new ArrayList<>();
         for (int id = 0; id < QUERIES; id++) {
@@ -58,8 +50,6 @@ class GatheredWindowsTest {
                     sent.run();
                 }))
                 .start();
-        scene.world.every(
-                10, () -> scene.fleet.hosts().forEach(host -> host.machine().noteCpuUsed((long) (busyShare * 20e6))));
         scene.world.runFor(2000);
         scene.fleet.hosts().forEach(host -> host.machine().setCpuTaskMicros(taskMicros));
 

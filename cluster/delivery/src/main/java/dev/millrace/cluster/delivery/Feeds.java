@@ -9,6 +9,7 @@ import dev.millrace.cluster.runtime.Pulse;
 import dev.millrace.cluster.ticks.StepCounts;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Races;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.engine.Lane;
 import java.util.ArrayList;
@@ -27,6 +28,7 @@ final class Feeds {
     private final ClusterView view;
     private final Map<ShardId, Feed> feeds = new LinkedHashMap<>();
     private final Gathering gathering;
+    private final Races races;
     private final Pulse review;
     private Map<String, List<ShardId>> leases = Map.of();
     private long renewedAtMs;
@@ -40,6 +42,7 @@ final class Feeds {
         this.ticks = ticks;
         view = ticks.view();
         gathering = new Gathering(environment.loop());
+        races = new Races(view.topology(), messenger.headway());
         review = new Pulse(environment.loop(), REVIEW_MS, this::review);
         // A span meant for this node's previous start must not match a new version.
         lastVersion = environment.random().nextLong(1L << 62);
@@ -61,13 +64,13 @@ final class Feeds {
         return gathering;
     }
 
-    /** Gathering saves writes, but leaves them all for the end, so a node whose cores have room does without it. */
+    /** Gathering saves writes, so a node with room for races does without it. */
     private void takeSecond(Feed first, long end, String replica, Runnable dispatch) {
         boolean isPrimary = replica.equals(view.topology().primaryOf(first.shard()));
         secondsFromPrimaries += isPrimary ? 1 : 0;
         secondsFromSpares += isPrimary ? 0 : 1;
         gathering.take(
-                messenger.headway().spareShare() >= 1
+                races.haveRoom()
                         || ShardId.allOf(Lane.WHOLE_SECONDS)
                                 .map(feeds::get)
                                 .allMatch(feed -> feed == null || feed.equals(first) || feed.position() >= end),

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The shards close a whole second within moments of each other, and most subscribers have queries on all of them. Their windows wait
- * here for the last, so that a subscriber gets them in one write and not in eight. That is only for a busy node.
+ * here for the last, so that a subscriber gets them in one write and not in eight.
  */
 final class Gathering {
     /** A shard that is late holds up the others' windows for no longer than this after the last of them. */
