@@ -159,7 +159,9 @@ final class Switcher {
                     }
                 },
                 error -> {
-                    if (error != null && !cameTooLate(number, error.code())) {
+                    if (error != null && error.code() == ErrorCode.DATA_LOST && text.contains("COMMIT REPLACE")) {
+                        giveUp(number);
+                    } else if (error != null && !cameTooLate(number, error.code())) {
                         history.noteFailure(
                                 host.address(),
                                 new History.Asked.Sql(text, true),
@@ -167,6 +169,15 @@ final class Switcher {
                                 fleet.world().wallMs());
                     }
                 });
+    }
+
+    /** Once the cluster cannot rule out a loss, every try at the commit is refused, and the table stays as it was. */
+    private void giveUp(ProducerNumber number) {
+        if (answered == number.sequence()) {
+            answered++;
+            fleet.note("a replacement was refused after a possible loss");
+            busy = false;
+        }
     }
 
     /** A paused node may pass an attempt on so late that its number is rightly too old to check, or its replacement has ended. */
