@@ -5,7 +5,6 @@ import dev.millrace.sql.plan.Derivation;
 import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.sql.plan.RowTraits;
 import java.util.IdentityHashMap;
-import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +20,7 @@ final class Layers {
     private final Function<Name, @Nullable Layer> byName;
 
     /** Never iterated. */
-    private final Map<Derivation, RowTraits> traits = new IdentityHashMap<>();
+    private final IdentityHashMap<Derivation, RowTraits> traits = new IdentityHashMap<>();
 
     Layers(Function<Name, @Nullable Layer> byName) {
         this.byName = byName;
