@@ -12,6 +12,7 @@ import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.fleet.Host;
 import dev.millrace.simulator.fleet.Shape;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -179,6 +180,43 @@ final class SilentNodeTest {
                 .as("the windows after it woke")
                 .isNotEmpty()
                 .noneMatch(ResultLine.Window::gap);
+    }
+
+    /** No tick reaches the node before it reads the request, so it takes itself for cut off. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRequestThatAWakingNodeRefusesIsMarkedUnlessItWasACopy(boolean isCopy) {
+        begin(3, false);
+        desk.world.runFor(untilPauseMs());
+        long pausedAt = desk.now();
+        silent.machine().pause();
+        desk.world.network().isolate(silent.address());
+        List<Long> refusedAt = new ArrayList<>();
+        desk.fleet.call(
+                "ingest",
+                silent,
+                node -> node.ingest("s", RecordFormat.NDJSON, ROW, new ProducerNumber("p", 0)),
+                ack -> {},
+                error -> {
+                    refusedAt.add(desk.now());
+                    send(well, "p", 0);
+                });
+        if (isCopy) {
+            desk.world.after(100, () -> send(well, "p", 0));
+        }
+        desk.world.runFor(26_000);
+        silent.machine().resume();
+        desk.world.after(20, desk.world.network()::heal);
+        desk.world.runFor(6_000);
+
+        assertThat(refusedAt).hasSize(1);
+        assertThat(windowsAfter(pausedAt + 21_000).stream().anyMatch(ResultLine.Window::gap))
+                .as("windows are marked")
+                .isEqualTo(!isCopy);
+        assertThat(desk.notices("q").stream()
+                        .anyMatch(notice -> notice.covers(pausedAt) && notice.covers(refusedAt.get(0))))
+                .as("the wait is told")
+                .isEqualTo(!isCopy);
     }
 
     private void watchFirstMarkOf(String stream) {

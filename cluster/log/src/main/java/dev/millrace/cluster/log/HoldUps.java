@@ -86,6 +86,11 @@ public final class HoldUps {
             stallMs = Patience.STALL_MS + bodyBytes / BYTES_IN_A_MS;
         }
 
+        /** Whether it may be a stale copy, whose wait the voters judge by its number, and the refusal adds nothing to that wait. */
+        boolean isLeftToVoters(MillraceException refusal) {
+            return countsFromMs > sinceMs && refusal.retryAfterMs() == 0;
+        }
+
         long overdueMsAt(long nowMs) {
             return Patience.STALL_MS - Patience.LEAST_MS + nowMs - sinceMs - stallMs;
         }
@@ -245,7 +250,7 @@ public final class HoldUps {
                 unanswered.remove();
             }
             MillraceException refusal = ourRefusalIn(failure);
-            if (refusal != null) {
+            if (refusal != null && !request.isLeftToVoters(refusal)) {
                 onRefusal(request.scope, refusal);
                 noteWait(request);
             }
