@@ -24,4 +24,7 @@ Holding back only a window whose pieces had all been asked for gave the same fig
 For a window that passes the subscriber's allowance, C43 says why ending the subscription, sending blanks or fetching the whole window first would not do. A fix needs windows that are cut into several lines, which changes what clients read.
 Blanks would not even serve clients that time bytes, since a binary frame states its length first and has no room for them.
 
+**A slow disk does the same.** At 6c1abe47, seed 2000009 stood for 1,000 ms in a window of 5 kB, on a heap of 1 MB. A trace of the read shows one replica cut off and one that did not have the window yet.
+The third answered the call that needs no disk, so the subscription was kept, but it gave no piece while its syncs took 638 ms. A piece that has left memory is read on the same queue as the syncs. Reading it beside them has not been tried.
+
 **Test.** `LostPiecesTest.aSlowLinkMakesNoSubscriberMissTheBeat`, which is marked.
