@@ -69,6 +69,27 @@ With this and the steadier lead, the 100 machines' first second had its slowest 
 
 Do the steadier lead and first homes let 300 machines pass, and what does a rack that is lost at the peak cost? No smaller fleet is the brief's.
 
+Both runs are of 605cb0ab with no added logging, for 20 + 30 s. The ten drivers were the least robbed of 22, in a test of 12 s. The median node lost 5%, and the worst tenth over 22%. The leader never changed. **Both failed the verdict.**
+
+| Delays in ms | New nodes, seed 30071 | The same, with a rack frozen 15 s into the storm, seed 30072 | The first run on 300 with races | The limit |
+|---|---|---|---|---|
+| The storm's worst 5 s; the calm's | 443; 587 | 535; 2,063 | 2,175; 2,111 | About 18 |
+| A whole second's result: typical; slowest 1% | 166; 433 | 203; 523 | 431; 2,127 | |
+| An ack: typical; slowest 1% | 47; 101 | 55; 136 | 69; 730 | About 11 |
+| A second's slowest request, until accepted | 100; 359 | 146; 397 | 289; 1,903 | About 6 |
+| From the window's end: partials arrived | 17; 89 | 18; 207 | | |
+| Closed | 57; 180 | 55; 298 | | |
+| Decoded | 54; 104 | 53; 234 | 141; 321 | About 12 |
+| Nodes that folded; cores used of 600 | 39; 38 | 50; 39 | 113; 50 | |
+| Time stolen from the drivers | 1 to 16% | 2 to 35% | 4 to 41% | |
+| Windows marked | None | 466,777 | 70% | |
+
+The earlier run was on other hosts with four drivers, so the columns do not measure the changes. The limits are those of [the first table](where-the-time-goes.md#the-runs). The table of each phase's machines was not made again.
+
+- The slowest request is still two thirds of the delay, and nearly all of its spread. In the worst second an ack took 435 ms while no batch took over 102, so it waited at a driver or on the way. Without the logging we cannot say which.
+- In the load's first second, the slowest fold ended at 226 ms. That is a cold start on a warmed node.
+- From the freeze on, no second passed 385 ms. The second run's calm was a driver's, which sent 1.6 s late.
+
 ## What is left
 
 - **The whole second's burst.** Nearly all slow requests are sent from 25 ms before a second's end to 200 ms after it. A hot home then has 12% of its two cores idle, and its loop waits twice as long as it runs.
