@@ -25,6 +25,6 @@ For a window that passes the subscriber's allowance, C43 says why ending the sub
 Blanks would not even serve clients that time bytes, since a binary frame states its length first and has no room for them.
 
 **A slow disk does the same.** At 6c1abe47, seed 2000009 stood for 1,000 ms in a window of 5 kB, on a heap of 1 MB. A trace of the read shows one replica cut off and one that did not have the window yet.
-The third answered the call that needs no disk, so the subscription was kept, but it gave no piece while its syncs took 638 ms. A piece that has left memory is read on the same queue as the syncs. Reading it beside them has not been tried.
+The third answered the call that needs no disk, so the subscription was kept, but it gave no piece while its syncs took 638 ms. A piece that has left memory is read on the same queue as the syncs. Reading it beside them has not been tried. The seed is now a marked test, and no longer in the quick set.
 
 **Test.** `LostPiecesTest.aSlowLinkMakesNoSubscriberMissTheBeat`, which is marked.

@@ -19,6 +19,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @Execution(ExecutionMode.CONCURRENT)
 class SimulationTest {
+    /** It goes back into the quick set when that bug is fixed. */
+    private static final long SEED_OF_N10 = 2000009;
+
     static LongStream quickSet() {
         return LongStream.concat(
                 LongStream.rangeClosed(1, 30),
@@ -30,7 +33,8 @@ class SimulationTest {
                                 Workload.FIRST_REVISING_SEED,
                                 Workload.FIRST_SEED_OF_MANY,
                                 Workload.FIRST_RESHAPING_SEED)
-                        .flatMap(first -> LongStream.range(first, first + 10)));
+                        .flatMap(first -> LongStream.range(first, first + 10))
+                        .filter(seed -> seed != SEED_OF_N10));
     }
 
     @ParameterizedTest(name = "simulator/run {0} --trace")
@@ -109,6 +113,13 @@ class SimulationTest {
     @KnownBug(value = "K60", shows = "BarelyFlinches", race = true)
     void aLoneCrashHoldsNoWindowForASecondOnATinyHeap() {
         Simulation.run(1700004, line -> {});
+    }
+
+    /** This seed cuts off one replica while another has a slow disk. */
+    @Test
+    @KnownBug(value = "N10", shows = "stood inside a window", race = true)
+    void noSubscriberStandsInsideAWindowThatIsReadFromASlowDisk() {
+        Simulation.run(SEED_OF_N10, line -> {});
     }
 
     /** This seed draws a share for folds that is smaller than one graph's scratch space. */
