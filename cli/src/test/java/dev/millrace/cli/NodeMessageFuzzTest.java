@@ -50,7 +50,7 @@ class NodeMessageFuzzTest {
                         .filter(JavaClass::isRecord)
                         .sorted(Comparator.comparing(JavaClass::getName))
                         .<Class<?>>map(JavaClass::reflect)
-                        .filter(type -> isEncodable(type, new HashSet<>()))
+                        .filter(type -> isEncodable(type, new HashSet<>(), Set.of()))
                         .toList();
         assertThat(types).contains(Tick.class, NodeReport.class, Submission.Definitions.class);
         Fuzzer.refusing(MalformedBytesException.class).run(30_000, random -> {
@@ -78,21 +78,27 @@ class NodeMessageFuzzTest {
         throw new AssertionError("found no sample for " + codec);
     }
 
-    private static boolean isEncodable(Type type, Set<Class<?>> seen) {
+    private static boolean isEncodable(Type type, Set<Class<?>> seen, Set<Class<?>> enclosing) {
         if (type instanceof ParameterizedType list) {
-            return list.getRawType() == List.class && isEncodable(list.getActualTypeArguments()[0], seen);
+            return list.getRawType() == List.class && isEncodable(list.getActualTypeArguments()[0], seen, enclosing);
         }
         return type instanceof Class<?> plain
-                && (plain.isEnum() || BUILT_IN.contains(plain) || hasEncodableParts(plain, seen));
+                && (plain.isEnum() || BUILT_IN.contains(plain) || hasEncodableParts(plain, seen, enclosing));
     }
 
-    private static boolean hasEncodableParts(Class<?> type, Set<Class<?>> seen) {
-        if (!type.isSealed() && !type.isRecord()) {
+    /** A record has a codec only if it holds itself by way of a sealed type, or not at all. The enclosing ones are those since the last such. */
+    private static boolean hasEncodableParts(Class<?> type, Set<Class<?>> seen, Set<Class<?>> enclosing) {
+        if ((!type.isSealed() && !type.isRecord()) || enclosing.contains(type)) {
             return false;
+        }
+        Set<Class<?>> around = new HashSet<>();
+        if (type.isRecord()) {
+            around.addAll(enclosing);
+            around.add(type);
         }
         Stream<Type> parts = type.isSealed()
                 ? Stream.of(type.getPermittedSubclasses())
                 : Stream.of(type.getRecordComponents()).map(RecordComponent::getGenericType);
-        return !seen.add(type) || parts.allMatch(part -> isEncodable(part, seen));
+        return !seen.add(type) || parts.allMatch(part -> isEncodable(part, seen, around));
     }
 }
