@@ -24,6 +24,7 @@ Each file records one design decision: the problem, what was tried and measured,
 - [changed-tests-0.6.0-results-and-state](changed-tests-0.6.0-results-and-state.md): The same for 0.6.0's fixes of results and state, and what was tried on them
 - [changed-tests-0.6.0-time-and-ingest](changed-tests-0.6.0-time-and-ingest.md): The same for 0.6.0, on holds, marks and ingest
 - [changed-tests-0.6.0-routing-and-engine](changed-tests-0.6.0-routing-and-engine.md): The same for the new routing, the sweep and the filter index
+- [changed-tests-0.6.0-speed](changed-tests-0.6.0-speed.md): The same for the last work on speed, and for the checkers that were eased with it
 - [cheap-requests](cheap-requests.md): What a request costs
 - [checking-counted-or-told](checking-counted-or-told.md): Checking that each row counts or is told
 - [checks-after-the-fixes](checks-after-the-fixes.md): A review of the checks after the fixes
