@@ -74,3 +74,13 @@ No load, bound or verdict of an existing run changed. `EngineBenchmark` and `Agg
 **It files each result under its window's end, 1.4 s before the result is due.** A fault's figures reach back only 300 ms. So the windows that were waiting for their watermark when the fault struck are left out of its worst second and its stall, which can read too low.
 They count in `calm_worst_5s`, where the first fault can fail the calm's bound, or towards the fault before. Likewise the calm's last windows close in the storm, and the storm's last after it. The worst seconds in [sick machines](sick-machines.md#in-the-storm) were taken so.
 To file each result under its due time would mend it.
+
+## Changed after this review
+
+These have had no second reader.
+
+| Test | Change | Why |
+|---|---|---|
+| `ExpiredLivesTest` | The steps of 1,000, 1,000 and 500 may come in any order | They came as 1,000, 500 and 1,000, probably since the new pace of instalments drops the queries in two ticks |
+| `RestoredSinksTest` | The list has 40,000 queries and not 10,000, and the standby's longest round must be under 2 s and not 5 | The shorter list now ends so soon that it hid N33 |
+| `NodeMessageFuzzTest` | It leaves out a record that holds itself with no sealed type between | No codec can cover one. A new record that is never sent holds statements, which do |

@@ -95,3 +95,16 @@ The earlier run was on other hosts with four drivers, so the columns do not meas
 - **The whole second's burst.** Nearly all slow requests are sent from 25 ms before a second's end to 200 ms after it. A hot home then has 12% of its two cores idle, and its loop waits twice as long as it runs.
 - **Messages.** A packet costs these hosts about 90 µs. Replicas send 30,000 spans a second to subscribers' nodes on 48 machines, and 65,000 on 300, since each client picks its own 32 nodes. Subscribers could ask for a home as producers do.
 - A producer's first connection is closed if it sends nothing for 20 s.
+
+## On one machine
+
+The 24 one-core nodes ran alternately with 0.5.0 at f1a9b4f0, on a VM whose host was busy. No run passed, and none that ended had a wrong or missing window. No quiet run shows whether this build is better or worse there than the one before it.
+
+| In order | The storm's worst 5 s; the calm's | Marks | The VM's wait for its host |
+|---|---|---|---|
+| 0.5.0 | It ended early, for a reason that was not recorded | | 35 s |
+| 0.6.0 | 297; 595 | No | 108 s |
+| 0.5.0 | 3,311; 4,703 | Yes | 197 s |
+| 0.6.0 | 4,831; 5,599 | Yes | 276 s |
+| 0.5.0 | 987; 4,767 | Yes | 65 s |
+| 0.6.0 | 377; 3,039 | Yes | 150 s |

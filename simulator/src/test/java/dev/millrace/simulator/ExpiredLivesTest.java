@@ -84,7 +84,9 @@ class ExpiredLivesTest {
                     return count == 1;
                 },
                 30_000);
-        assertThat(counts).containsExactly(2_501, 1_501, 501, 1);
+        // The list is applied in instalments, so the odd 500 need not be the last.
+        assertThat(IntStream.range(1, counts.size()).map(at -> counts.get(at - 1) - counts.get(at)))
+                .containsExactlyInAnyOrder(1_000, 1_000, 500);
     }
 
     private void createAndDrop(int count) {

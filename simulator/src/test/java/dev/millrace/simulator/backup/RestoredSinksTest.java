@@ -27,9 +27,7 @@ import org.junit.jupiter.api.Test;
 
 class RestoredSinksTest {
     private static final Shape ROOMY = Shape.ofNodes(1).withHeap(1 << 30);
-    private static final String MANY = IntStream.range(0, 10_000)
-            .mapToObj(n -> "CREATE QUERY q" + n + " AS SELECT id FROM s WHERE id = " + n + ";")
-            .collect(Collectors.joining());
+    private static final String MANY = queries(10_000);
     private static final String PAGE_ALL =
             "CREATE SINK page FROM ALARMS LIKE '%' WITH (connector = 'http', url = 'http://127.0.0.1/', format = 'alertmanager')";
 
@@ -220,12 +218,12 @@ class RestoredSinksTest {
         Archiver standby = source.archiverTo(new MemoryStore());
         long endTime = standby.backUp().endTime();
         List<CompletableFuture<?>> replies = new ArrayList<>();
-        source.sendToAny(node -> replies.add(node.sql(MANY + last, null)));
+        source.sendToAny(node -> replies.add(node.sql(queries(40_000) + last, null)));
         while (replies.stream().noneMatch(CompletableFuture::isDone)) {
             standby.awaitNextRound();
             long before = endTime;
             endTime = standby.backUp().endTime();
-            assertThat(endTime - before).as("the standby's longest round").isLessThan(5_000);
+            assertThat(endTime - before).as("the standby's longest round").isLessThan(2_000);
         }
         assertThat(replies.get(0)).isCompleted();
     }
@@ -242,6 +240,12 @@ class RestoredSinksTest {
         source.locker = restored.locker;
         source.backUp(store);
         assertThat(targetsOf(restored.restore(store))).isEqualTo(targetsOf(source));
+    }
+
+    private static String queries(int count) {
+        return IntStream.range(0, count)
+                .mapToObj(n -> "CREATE QUERY q" + n + " AS SELECT id FROM s WHERE id = " + n + ";")
+                .collect(Collectors.joining());
     }
 
     private static String secretSink(String name, int secret) {
