@@ -2,7 +2,7 @@
 
 ## The problem
 
-In the [soak](soak-and-second-check.md), an unrelated stream's results were up to 64 s late and its acks 138 s, and nobody knew why. A founding shard closes an epoch only when every stream's batches are covered. So a
+In the [soak](runs/soak-and-second-check.md), an unrelated stream's results were up to 64 s late and its acks 138 s, and nobody knew why. A founding shard closes an epoch only when every stream's batches are covered. So a
 bystander waits for the greedy stream's fold, for the split, and for the rerun, once for each round. Once shards are late, ingest is refused too.
 
 ## How it was found
@@ -52,7 +52,7 @@ Fair turns between streams for credit were not built: no trace showed a bystande
 
 ## What is left
 
-The bound of 1 s is still passed now and then. The [soak's page](soak-and-second-check.md#where-it-stands) has the figures.
+The bound of 1 s is still passed now and then. The [soak's page](runs/soak-and-second-check.md#where-it-stands) has the figures.
 
 - **One round is still about 200 ms of CPU**, and then a tick and a rerun. Three nodes, their compilers and the clients share eight cores, so a fold's wall time is two to five times its CPU time.
 - **Readers that never read.** Each takes some 300 kB before its socket is full, and 6,000 of them keep every HTTP thread busy for seconds. That multiplies any round that comes meanwhile.

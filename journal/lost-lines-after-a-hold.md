@@ -1,6 +1,6 @@
 # `lost` lines long after a hold, in a test of partitions
 
-The [promise check](promise-check-0.3.0-format-5.md) complained of `lost` lines more than 20 s after a hold that had run to its bound. That limit is the check's own: the manual marks until the signs stop.
+The [promise check](runs/promise-check-0.3.0-format-5.md) complained of `lost` lines more than 20 s after a hold that had run to its bound. That limit is the check's own: the manual marks until the signs stop.
 
 The same faults were run again on three and five nodes, and on three nodes that shared one busy core. The sequencer printed each sign, and each order to tell of a loss.
 

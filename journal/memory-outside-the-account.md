@@ -2,7 +2,7 @@
 
 ## The problem
 
-With forks and the account in place, the [soak](soak-and-second-check.md) still killed nodes with 1 GiB heaps in `alarms`, `long_text` and `any_queries`,
+With forks and the account in place, the [soak](runs/soak-and-second-check.md) still killed nodes with 1 GiB heaps in `alarms`, `long_text` and `any_queries`,
 and `alarms` stopped the bystander's queries. Each cause below was read from a heap dump, with the stack of the thread that ran out.
 
 | Held | Why | Now |

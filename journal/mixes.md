@@ -35,7 +35,7 @@ for them. The 96 added do the same work and give one row. That size is an estima
 
 ## Runs that were aborted, and then called wrong
 
-Cold runs of `assets` and `drawn` reported up to 48,456 wrong and 219,726 missing windows ([the list](figures-0.2.0.md#aborted-runs)). Both were the driver's doing.
+Cold runs of `assets` and `drawn` reported up to 48,456 wrong and 219,726 missing windows ([the list](runs/figures-0.2.0.md#aborted-runs)). Both were the driver's doing.
 It threw on an ack with late records before it noted the request, so the reference lacked records that the cluster had. And once a run had failed it waited for no
 more results, but checked up to the last record.
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-The baseline needed 4.7 of 8 cores for 2M records/s and missed 300 ms ([baseline.md](baseline.md)). At 10M/s it used every core and
+The baseline needed 4.7 of 8 cores for 2M records/s and missed 300 ms ([baseline.md](runs/baseline.md)). At 10M/s it used every core and
 fell 10 s behind. Our guess before the first profile was that folding would dominate, since it is the only step that touches every
 record. It was a tenth of the cost. Nearly all of it was work that does not depend on the rate, done at the same instant by everyone.
 

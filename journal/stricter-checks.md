@@ -91,7 +91,7 @@ Another model, which had written none of the code or of these checks, read each 
 | The storm's and the mixes' reference for late rows | Stricter | A late row or a stopped query still fails the run, but every other answer is now checked too. The count in the ack must fit some watermark. A window that lacks all its rows has no line, so no mark is asked of it |
 | `Final`: a dropped query's last windows; the earliest stop of a sliced query | Stricter; as strict | It needs a fork, the grace and unfinished work. The earliest stop is the one that subscribers are told |
 | `Accounted` | Stricter | Nine more shares, and half the slack for windows. The log's reads are still unchecked |
-| The two checks of holds, and Kafka, in the promise checker | Stricter | They are additions. One of them [found a fault](promises-again.md#a-third-check) |
+| The two checks of holds, and Kafka, in the promise checker | Stricter | They are additions. One of them [found a fault](runs/promises-again.md#a-third-check) |
 | `SerialAlarm`, `RaisedIsExact`, `Marked`: operators' orders | As strict with no orders, and stricter with them | An order's content comes from its sender, and only its time from the ticks. One applied twice or never fails. One just at a line's position may count or not. Alarms in forks get no orders there, so the promise checker gives them some |
 | `AlarmWatcher`: what is raised over results goes to `Stacked` | **Looser than the manual** | The keys must be exact as of the line's position, but nothing asks that position to be recent. The manual made no exception, and a `SELECT` over such a query did miss closed windows |
 | `CreditTest`: bounds follow `ALLOWED_MS` | **Looser, by 65 ms** | The design's constant rose from 50 to 115 ms, and the bounds will follow any later rise in silence. `OverloadTest` still holds the promised 300 ms as a number |

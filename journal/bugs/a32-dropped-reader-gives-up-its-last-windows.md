@@ -1,6 +1,6 @@
 # A32: a reader that is dropped while its input stalls gives up its last windows
 
-**A stated limit.** A model [checking the promises](../promise-check-0.5.0-again.md) saw two readers end so under faults. Release 0.4.0 does the same.
+**A stated limit.** A model [checking the promises](../runs/promise-check-0.5.0-again.md) saw two readers end so under faults. Release 0.4.0 does the same.
 
 **How it shows.** A `DROP` waits up to 16 s for the windows that had closed below a reader. If they have not come, the reader ends in an `error` line, and never gives them, even though its input goes on later. P29 allows that only for a heavy query.
 The error is true, and the input keeps those windows.

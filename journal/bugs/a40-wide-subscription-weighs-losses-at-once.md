@@ -1,6 +1,6 @@
 # A40: a wide subscription holds up its node after many losses
 
-**Found by** a model [checking the promises](../promise-check-0.5.0-third.md). It breaks P41.
+**Found by** a model [checking the promises](../runs/promise-check-0.5.0-third.md). It breaks P41.
 
 **How it showed.** After 250 separate losses of a table, a subscription to 20,000 queries held its node for over 0.5 s, which marked other streams' windows.
 

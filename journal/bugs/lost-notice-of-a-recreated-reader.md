@@ -1,6 +1,6 @@
 # A `lost` notice for a reader that was created again
 
-**No bug.** A model [checking the promises](../promise-check-0.5.0-again.md) saw one `lost` notice in a run that lost no disk. Every subscriber of the name got the same one, also after a restart.
+**No bug.** A model [checking the promises](../runs/promise-check-0.5.0-again.md) saw one `lost` notice in a run that lost no disk. Every subscriber of the name got the same one, also after a restart.
 
 **Trace.** One request dropped a reader of windows on `accepted_at`, and gave its name to a union of those and of windows on measured time. The old query had given the windows up to 774.3 s.
 The measured branch was 3 s behind that, by its watermark's delay and a hold.

@@ -1,6 +1,6 @@
 # The promise run with TLS had marks with no cause, and requests with no mark
 
-`python3 -m promises local --secure --seed 670110` [failed in both directions](../promise-check-0.6.0-routing.md). A seed fixes only the faults, and five more runs of it passed: in four the cores were so crowded that every window was rightly marked.
+`python3 -m promises local --secure --seed 670110` [failed in both directions](../runs/promise-check-0.6.0-routing.md). A seed fixes only the faults, and five more runs of it passed: in four the cores were so crowded that every window was rightly marked.
 So each symptom was sought by itself. These are the causes.
 
 ## Missing marks: the product

@@ -1,6 +1,6 @@
 # W61: a dropped reader's last notice is after its `ends_at`
 
-**Open.** It is C of [the promise check](../promise-check-0.4.0.md). There the notice had the right rows, and came once, before the `ends_at` line.
+**Open.** It is C of [the promise check](../runs/promise-check-0.4.0.md). There the notice had the right rows, and came once, before the `ends_at` line.
 
 **Test.** `NoticeBoundsTest` drops a reader while each request closes another window of its input. Its last notice is 100 ms after its `ends_at`. It takes no fault.
 One closed window, or a slow disk, did not show it, since the `DROP` waits for the reader to be level.

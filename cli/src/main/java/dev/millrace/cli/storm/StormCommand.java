@@ -71,7 +71,7 @@ final class StormCommand implements Callable<Integer> {
     /**
      * Shows what the cluster does when routing can find no locality. It is off because a utility's gateways each serve
      * one region. Turn it on to measure the worst case. It is a harder load and gains no speed;
-     * journal/figures-0.2.0.md has its figures.
+     * journal/runs/figures-0.2.0.md has its figures.
      */
     @Option(names = "--shuffle", description = "Deal meters to producers at random, so that input has no locality.")
     private boolean shuffle;

@@ -21,7 +21,7 @@ final class TickPace {
     /** A period's messages, syncs and wake-ups cost a busy node 2 to 4 ms of CPU, which is a quarter of this at most. */
     private static final long CORE_MS_A_PERIOD = 15;
 
-    /** Among more senders, a node also passes on others' partials, and each packet is one more chance of a stall. See journal/three-hundred-machines.md. */
+    /** Among more senders, a node also passes on others' partials, and each packet is one more chance of a stall. See journal/runs/three-hundred-machines.md. */
     private static final int FEW_SENDERS = 16;
 
     private static final long CORE_MS_A_PERIOD_AMONG_MANY = 25;
