@@ -137,8 +137,9 @@ public final class AlarmFit {
             return Notices.UNPAIRED_WINDOWS;
         }
         return mayStayRaised()
-                ? "a HAVING, WHERE or LIMIT under this alarm can leave out a row that would clear a key, which then stays raised; "
-                        + WITHOUT_THE_TEST
+                ? "a HAVING, WHERE or LIMIT under this alarm can leave out a row that would clear a key, which then stays raised; if such a row"
+                        + " should clear it, put the alarm on a query without that test, or let a window with no row clear it, as in"
+                        + " RAISE WHEN MAX(kw) > 800 CLEAR WHEN MAX(kw) <= 800 OR COUNT(*) = 0"
                 : null;
     }
 
