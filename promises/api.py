@@ -59,6 +59,8 @@ class Reply:
     got: int
     body: dict = field(default_factory=dict)
     retry_after: str | None = None
+    # When the request's last piece was handed to the socket. It is None if no connection was made.
+    written: int | None = None
 
     @property
     def error(self):
@@ -117,6 +119,20 @@ def records_path(stream):
     return f"/v1/streams/{stream}/records"
 
 
+class _Plain(http.client.HTTPConnection):
+    written = None
+
+    def send(self, data):
+        if self.sock is None:
+            self.connect()
+        self.written = now()
+        super().send(data)
+
+
+class _Secure(_Plain, http.client.HTTPSConnection):
+    pass
+
+
 class Lines:
     """A reply, read by lines. `ending` is then `complete`, `silent`, `broken`, or `left` if we stopped first."""
 
@@ -127,10 +143,10 @@ class Lines:
         self._response = None
         headers = headers or {}
         if is_secure(url):
-            self._connection = http.client.HTTPSConnection(urlsplit(url).netloc, timeout=timeout, context=tls())
+            self._connection = _Secure(urlsplit(url).netloc, timeout=timeout, context=tls())
             headers = bearer(token()) | headers
         else:
-            self._connection = http.client.HTTPConnection(urlsplit(url).netloc, timeout=timeout)
+            self._connection = _Plain(urlsplit(url).netloc, timeout=timeout)
         try:
             self._connection.request(method, path, body, headers)
             self._response = self._connection.getresponse()
@@ -160,10 +176,11 @@ class Lines:
             self.ending = "broken"
 
     def whole(self):
+        written = self._connection.written
         if self._response is not None:
             try:
                 body = json.loads(self._response.read() or b"{}")
-                return Reply(self.status, self.sent, now(), body, self._response.getheader("Retry-After"))
+                return Reply(self.status, self.sent, now(), body, self._response.getheader("Retry-After"), written)
             except _BROKEN:
                 pass
-        return Reply(NO_REPLY, self.sent, now())
+        return Reply(NO_REPLY, self.sent, now(), written=written)

@@ -4,7 +4,7 @@
 |---|---|
 | `run` | The nodes' URLs and the streams |
 | `request` | An ingest request's rows, stream and purpose, written before it is first sent |
-| `attempt` | One sending of a request, and its reply |
+| `attempt` | One sending of a request, when it was written, and its reply |
 | `life` | The acknowledged CREATE of a query or an alarm |
 | `drop` | Its acknowledged DROP |
 | `replacement` | An acknowledged CREATE OR REPLACE, and when it was seen to have taken over |

@@ -10,6 +10,7 @@ from unittest import mock
 
 from . import crowd, layers, workload
 from .checks import CHECKS, Evidence
+from .recording.layered import taker_of
 
 _UNAVAILABLE = {"error": {"code": "unavailable", "message": "no leader", "retryable": True}}
 _PROBED = ["no_404_after_create", "repeated_statements", "names_in_use", "all_or_none", "tables", "added_columns"]
@@ -525,23 +526,43 @@ class ChecksTest(unittest.TestCase):
                     self.assertEqual(check not in violated(events), excused)
 
     def test_only_the_checkers_own_pause_is_taken_off_a_requests_wait(self):
-        for pause, excused in (((-500, 100), True), ((-500, -100), False), ((-3000, -500), False)):
-            with self.subTest(pause):
+        for what, (began, ended), written, excused in (
+            ("it put the writing off", (-500, 100), 110, True),
+            ("it was too short", (-500, -100), -100, False),
+            ("it came before the call", (-3000, -500), 110, False),
+            ("it came after the writing", (-490, 1000), -495, False),
+            ("the node put the writing off", (-500, 100), 1000, False),
+            ("no time of writing is known", (-500, 100), None, False),
+        ):
+            with self.subTest(what):
                 events = sound_history()
-                _all(_set("attempt", 0, sent=-500), _adding("own_pause", began=pause[0], ended=pause[1]))(events)
+                _set("attempt", 0, sent=-500, written=written)(events)
+                _add(events, "own_pause", began=began, ended=ended)
                 self.assertEqual("slow_requests_mark_their_windows" not in violated(events), excused)
 
+    def test_a_repeat_shows_which_node_took_a_request_whose_reply_was_lost(self):
+        lost, refused, acked = {"written": 1, "status": 0}, {"written": None, "status": 0}, {"written": 1, "status": 200}
+        for what, earlier, duplicate, taker in (
+            ("one node had it", [lost, refused], True, "a"),
+            ("two nodes had it", [lost, lost], True, None),
+            ("the other applied nothing", [lost, {"written": 1, "status": 429}], True, "a"),
+            ("it was no repeat", [lost, refused], False, "c"),
+        ):
+            with self.subTest(what):
+                attempts = [each | {"node": node} for each, node in zip([*earlier, acked], "abc")]
+                self.assertEqual(taker_of(attempts, {"duplicate": duplicate}), taker)
+
     def test_a_late_row_is_owed_a_mark_only_at_a_node_that_serves_its_producer(self):
-        for what, answered_at, failed, owed in (
+        for what, served_at, failed, owed in (
             ("it never answered", None, (0, 0), False),
             ("it was gone when the producer got through", 2000, (3000, 3001), False),
             ("it has answered since", 3500, (3000, 3001), True),
-            ("the producer has not got through since", 2000, (4500, 4501), True),
+            ("the producer has not been on time since", 2000, (4500, 4501), True),
             ("it was only slow", 2000, (2500, 3500), True),
         ):
             with self.subTest(what):
                 events = sound_history()
-                attempt = {"node": "n", "sent": 5700, "answered_at": answered_at, "accepted_through": 4000}
+                attempt = {"node": "n", "sent": 5700, "served_at": served_at, "on_time_through": 4000}
                 _add(events, "pulse", node="n", sent=failed[0], got=failed[1], status=0)
                 _set("story", 0, late=[_LATE_IN_A_STORY | {"attempts": [attempt]}])(events)
                 self.assertEqual("our_delays_mark_every_layer" in violated(events), owed)

@@ -123,17 +123,17 @@ def our_delays_mark_every_layer(evidence):
 
 
 def _is_owed_a_mark(evidence, row, attempt):
-    """A node serves a producer that it has answered, until it is gone and the producer gets through elsewhere.
+    """A node serves a producer whose request it took or refused, until it is gone and the producer is on time elsewhere.
 
     At any other node the row is owed only its notice, which `late_rows_are_told_in_every_layer` demands.
     """
-    answered_at = attempt.get("answered_at", 0)
-    if attempt["sent"] - row["ts"] > layers.DELAY_MS - NOTICE_MS or answered_at is None:
+    served_at = attempt.get("served_at", 0)
+    if attempt["sent"] - row["ts"] > layers.DELAY_MS - NOTICE_MS or served_at is None:
         return False
     return not any(
         pulse.node == attempt.get("node") and pulse.status == 0 and pulse.got - pulse.sent < _REFUSED_WITHIN_MS
         for pulse in evidence.events["pulse"]
-        if answered_at < pulse.sent and pulse.got < attempt.get("accepted_through", 0)
+        if served_at < pulse.sent and pulse.got < attempt.get("on_time_through", 0)
     )
 
 

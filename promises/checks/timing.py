@@ -48,7 +48,7 @@ def rows_sent_on_time_count_or_are_marked(evidence):
     told += [(line["lost"]["from"], line["lost"]["to"]) for line in lines if "lost" in line]
     for row in evidence.expectations.rows[evidence.run.stream]:
         first = min(evidence.requests[row["request"]].attempts, key=lambda attempt: attempt.sent)
-        sent = first.sent + _own_pauses_ms(evidence, first.sent, first.got)
+        sent = _waited_from(evidence, first)
         if row["seen"] is not None and -MAX_AHEAD_MS < sent - row["seen"] <= DELAY_MS - NOTICE_MS:
             is_missing = serial.is_left_out(QUERIES["measured"], row)
             kept = not is_missing or not any(w["window_start"] <= row["seen"] < w["window_end"] for w in unmarked)
@@ -61,18 +61,24 @@ def rows_sent_on_time_count_or_are_marked(evidence):
 def slow_requests_mark_their_windows(evidence):
     """Judged from what a producer saw alone: its rows were missing from these windows, or landed in them."""
     attempts = (ack for request in evidence.acked if request.stream == evidence.run.stream for ack in request.acks)
-    spans = [(ack.sent, ack.body["accepted_at"] + 1) for ack in attempts if not ack.body["duplicate"]]
-    waits = [(sent + _own_pauses_ms(evidence, sent, end) + NOTICE_MS, end) for sent, end in spans]
+    firsts = (ack for ack in attempts if not ack.body["duplicate"])
+    waits = [(_waited_from(evidence, ack) + NOTICE_MS, ack.body["accepted_at"] + 1) for ack in firsts]
     waits = [(start, end) for start, end in waits if start < end]
     for line, is_markable in _windows(evidence):
         if is_markable and (causes := overlapping(waits, *_extent(evidence, line))):
             yield unless("gap" in line, lambda: f"{line['query']} at {line['window_end']} is not marked for {causes}")
 
 
-def _own_pauses_ms(evidence, start, end):
-    """How long the checker itself stood still in that time. A request that it has yet to write is not the cluster's delay."""
+def _waited_from(evidence, attempt):
+    """From when the cluster answers for a request's wait, which is never later than its writing.
+
+    Only the checker's own pauses before then are taken off. A node can put the writing off too, as in a TLS handshake, and a
+    pause during that costs nothing. So the pauses count only as far as they exceed the rest of that time.
+    """
+    start, end = attempt.sent, getattr(attempt, "written", None) or attempt.sent
     pauses = overlapping(((pause.began, pause.ended) for pause in evidence.events["own_pause"]), start, end)
-    return sum(min(ended, end) - max(began, start) for began, ended in pauses)
+    paused = sum(min(ended, end) - max(began, start) for began, ended in pauses)
+    return start + max(0, paused - (end - start - paused))
 
 
 def losses_have_a_cause(evidence):

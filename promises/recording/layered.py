@@ -1,6 +1,7 @@
 """A user of queries over queries. Each story has a stream of its own, from its CREATE to its DROP."""
 
 from dataclasses import replace
+from statistics import median_low
 
 from .. import api, crowd, layers, workload
 from . import readers, tools
@@ -24,7 +25,7 @@ class Story:
         self._numbers = api.numberings(self._prefix)
         self._rows = []
         self._late = []
-        self._answered_at = {}
+        self._served_at = {}
         self._sent = []
         self._now = workload.REPLAY_START
         self._reads = []
@@ -32,6 +33,7 @@ class Story:
         self._heard = []
         self._starts_at = 0
         self._accepted_through = 0
+        self._on_time_through = 0
 
     def tell(self):
         """Half way, a copy of one query is created, and another that shared a subquery is dropped."""
@@ -123,15 +125,20 @@ class Story:
 
         def attempt(url):
             reply = api.call(url, "POST", *request)
-            before = {"answered_at": self._answered_at.get(url), "accepted_through": self._accepted_through}
-            attempts.append({"node": url, "sent": reply.sent, "got": reply.got, "status": reply.status} | before)
+            before = {"served_at": self._served_at.get(url), "on_time_through": self._on_time_through}
+            times = {"sent": reply.sent, "written": reply.written, "got": reply.got}
+            attempts.append({"node": url, "status": reply.status} | times | before)
             if reply.status != api.NO_REPLY:
-                self._answered_at[url] = reply.got
+                self._served_at[url] = reply.got
             return reply
 
         ack = self._run.final_reply(self._prefix, random, attempt).body
         late = sorted(stamps)[: ack.get("late", 0)]
         self._accepted_through = ack["accepted_at"] + 1
+        if median_low(stamps) >= ack["accepted_at"] - layers.DELAY_MS:
+            self._on_time_through = self._accepted_through
+        if taker := taker_of(attempts, ack):
+            self._served_at[taker] = max(self._served_at.get(taker, 0), ack["accepted_at"])
         self._sent += rows
         for row in rows:
             time = ack["accepted_at"] if self._clock == "arrival" else row["ts"]
@@ -191,6 +198,14 @@ class Story:
         text = f"SELECT table_name FROM information_schema.tables WHERE table_name LIKE '{pattern}' ORDER BY 1"
         wanted = [{"table_name": self._prefix + name} for name in sorted(names)]
         _probe_select(self._run, self._random, "catalogs", text, wanted)
+
+
+def taker_of(attempts, ack):
+    """The node that took a request, even if its reply was lost. It is None if that could have been any of several."""
+    if not ack["duplicate"]:
+        return attempts[-1]["node"]
+    reached = {each["node"] for each in attempts[:-1] if each["written"] is not None and each["status"] != 429}
+    return reached.pop() if len(reached) == 1 else None
 
 
 def _probe_select(run, random, check, text, wanted):
