@@ -8,7 +8,7 @@ import java.util.List;
 /**
  * What a disruption cost, over everything that was due from just before it until the next.
  *
- * @param resultStallMs the longest from a window's end to its result
+ * @param resultStallMs the longest from when a result was due until it came
  * @param ackStallMs the longest from a request's due time to its ack
  * @param recoveryMs until the p99 of results and of acks was back under the bound for good; 0 if it never left
  * @param resultWorstSecondMs the highest p99 of any second's results, as {@code ackWorstSecondMs} is of acks
@@ -37,7 +37,8 @@ public record Recovery(
                     : Long.MAX_VALUE;
             long recoveredAtMs = Math.max(results.recoveredAtMs(fromMs, toMs), acks.recoveredAtMs(fromMs, toMs));
             long firstSecond = delays.secondOf(fromMs);
-            long seconds = Math.max(1, Math.min(delays.stormSeconds(), delays.secondOf(toMs)) - firstSecond);
+            long ackSeconds = Math.max(1, Math.min(delays.stormSeconds(), delays.secondOf(toMs)) - firstSecond);
+            long seconds = Math.max(1, Math.min(delays.stormResultSeconds(), delays.secondOf(toMs)) - firstSecond);
             recoveries.add(new Recovery(
                     disruption.action(),
                     disruption.role(),
@@ -47,7 +48,7 @@ public record Recovery(
                     acks.longestStallMs(fromMs, toMs),
                     Math.max(0, recoveredAtMs - disruption.atMs()),
                     delays.resultSeconds().worst(firstSecond, seconds, 1).p99(),
-                    delays.ackSeconds().worst(firstSecond, seconds, 1).p99()));
+                    delays.ackSeconds().worst(firstSecond, ackSeconds, 1).p99()));
         }
         return recoveries;
     }

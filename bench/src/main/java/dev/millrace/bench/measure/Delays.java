@@ -36,6 +36,9 @@ public final class Delays {
     private final Timeline resultTimeline;
     private final Timeline ackTimeline;
 
+    /** The longest that any result's query waits for a watermark. */
+    private long longestDueAfterMs;
+
     /** The labels are those of the standing queries. */
     public Delays(Schedule schedule, List<String> labels, long startedAt) {
         this.labels = labels;
@@ -45,13 +48,17 @@ public final class Delays {
         ackTimeline = new Timeline(schedule.load().durationMs());
     }
 
-    /** {@code latenessMs} is the longest from due time to accepted_at among the requests of the newest slide. */
+    /**
+     * Files a result under the time when it was due, which on measured time is after its window's end. It is the storm's if either
+     * time is. {@code latenessMs} is the longest from due time to accepted_at among the requests of the newest slide.
+     */
     public void addResult(ExpectedWindow window, long decodedAt, long latenessMs) {
         Query query = window.query();
         long lastMs = window.end() - 1 - startedAt;
         long waitMs = Math.max(0, decodedAt - window.end() - query.waitMs());
         long delayMs = waitMs + latenessMs;
-        int stormRegion = schedule.stormRegionAt(lastMs);
+        long dueMs = lastMs + query.waitMs();
+        int stormRegion = schedule.stormRegionAt(lastMs < schedule.load().warmupMs() ? dueMs : lastMs);
         if (query.isJudgedApart()) {
             // A scenario's own queries are judged apart, and only while the storm is on them.
             if (query.region() == stormRegion || (query.region() == Grid.WHOLE && stormRegion != Schedule.NO_REGION)) {
@@ -59,10 +66,11 @@ public final class Delays {
             }
             return;
         }
-        resultTimeline.add(lastMs, waitMs, delayMs);
-        resultSeconds.add(secondOf(lastMs), delayMs);
+        longestDueAfterMs = Math.max(longestDueAfterMs, query.waitMs());
+        resultTimeline.add(lastMs, query.waitMs(), waitMs, delayMs);
+        resultSeconds.add(secondOf(dueMs), delayMs);
         if (stormRegion == Schedule.NO_REGION) {
-            if (lastMs < schedule.load().warmupMs()) {
+            if (dueMs < schedule.load().warmupMs()) {
                 calm.recordValue(delayMs);
                 calmLanes.add(query, latenessMs, waitMs);
             }
@@ -83,7 +91,7 @@ public final class Delays {
 
     public void addAck(long dueAt, long ackedAt) {
         long delayMs = Math.max(0, ackedAt - dueAt);
-        ackTimeline.add(dueAt - startedAt, delayMs, delayMs);
+        ackTimeline.add(dueAt - startedAt, 0, delayMs, delayMs);
         ackSeconds.add(secondOf(dueAt - startedAt), delayMs);
         if (schedule.stormRegionAt(dueAt - startedAt) != Schedule.NO_REGION) {
             acks.recordValue(delayMs);
@@ -91,6 +99,7 @@ public final class Delays {
     }
 
     public void addAll(Delays other) {
+        longestDueAfterMs = Math.max(longestDueAfterMs, other.longestDueAfterMs);
         hot.add(other.hot);
         cold.add(other.cold);
         calm.add(other.calm);
@@ -112,7 +121,7 @@ public final class Delays {
         classes.put("hot", Percentiles.of(hot));
         classes.put("cold", Percentiles.of(cold));
         labels.forEach(label -> classes.put(label, of(label)));
-        classes.put("worst_5s", resultSeconds.worst(0, stormSeconds(), WORST_SECONDS));
+        classes.put("worst_5s", resultSeconds.worst(0, stormResultSeconds(), WORST_SECONDS));
         classes.put("ack", Percentiles.of(acks));
         classes.putAll(calmUntil(0));
         return classes;
@@ -132,7 +141,7 @@ public final class Delays {
     public Map<String, Percentiles> unbounded() {
         Map<String, Percentiles> classes = new LinkedHashMap<>();
         classes.put("first_5s", ofSeconds(0, Math.min(WORST_SECONDS, stormSeconds())));
-        classes.put("worst_second", resultSeconds.worst(0, stormSeconds(), 1));
+        classes.put("worst_second", resultSeconds.worst(0, stormResultSeconds(), 1));
         classes.put("worst_second_ack", ackSeconds.worst(0, stormSeconds(), 1));
         classes.put("literal_200ms", Percentiles.of(literalWindows));
         classes.put("literal_alerts", Percentiles.of(literalAlerts));
@@ -184,6 +193,11 @@ public final class Delays {
 
     public long stormSeconds() {
         return (schedule.load().stormMs() + 999) / 1000;
+    }
+
+    /** The seconds until the storm's last results were due. */
+    public long stormResultSeconds() {
+        return (schedule.load().stormMs() + longestDueAfterMs + 999) / 1000;
     }
 
     private Histogram ofLabel(String label) {

@@ -1,28 +1,34 @@
 package dev.millrace.bench.measure;
 
+import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /** Delays by the tenth of a second in which a result or ack was due. Times count from the start of the load. */
 public final class Timeline {
     private static final int STEP_MS = 100;
 
-    private final long[] samples;
-    private final long[] late;
-    private final long[] longestWaitMs;
-    private final long[] longestDelayMs;
+    private final int stepsOfLoad;
+    private long[] samples;
+    private long[] late;
+    private long[] longestWaitMs;
+    private long[] longestDelayMs;
 
     Timeline(long durationMs) {
-        int steps = (int) (durationMs / STEP_MS) + 1;
-        samples = new long[steps];
-        late = new long[steps];
-        longestWaitMs = new long[steps];
-        longestDelayMs = new long[steps];
+        stepsOfLoad = (int) (durationMs / STEP_MS) + 1;
+        samples = new long[stepsOfLoad];
+        late = new long[stepsOfLoad];
+        longestWaitMs = new long[stepsOfLoad];
+        longestDelayMs = new long[stepsOfLoad];
     }
 
-    /** The wait runs from the due time to the arrival. The delay may be longer, if records were stamped late. */
-    void add(long dueMs, long waitMs, long delayMs) {
-        if (dueMs >= 0 && dueMs / STEP_MS < samples.length) {
-            int step = (int) (dueMs / STEP_MS);
+    /**
+     * Takes what is owed for a time of the load, and is due so long after it. The wait runs from the due time to the arrival. The
+     * delay may be longer, if records were stamped late.
+     */
+    void add(long ofMs, long dueAfterMs, long waitMs, long delayMs) {
+        if (ofMs >= 0 && ofMs / STEP_MS < stepsOfLoad) {
+            int step = (int) ((ofMs + dueAfterMs) / STEP_MS);
+            growTo(step + 1);
             samples[step]++;
             late[step] += delayMs >= Delays.BOUND_MS ? 1 : 0;
             longestWaitMs[step] = Math.max(longestWaitMs[step], waitMs);
@@ -31,7 +37,8 @@ public final class Timeline {
     }
 
     void addAll(Timeline other) {
-        for (int step = 0; step < samples.length; step++) {
+        growTo(other.samples.length);
+        for (int step = 0; step < other.samples.length; step++) {
             samples[step] += other.samples[step];
             late[step] += other.late[step];
             longestWaitMs[step] = Math.max(longestWaitMs[step], other.longestWaitMs[step]);
@@ -59,6 +66,15 @@ public final class Timeline {
                 .filter(step -> samples[step] > 0)
                 .forEach(step -> line.add((long) step * STEP_MS, (double) longestDelayMs[step]));
         return line;
+    }
+
+    private void growTo(int steps) {
+        if (steps > samples.length) {
+            samples = Arrays.copyOf(samples, steps);
+            late = Arrays.copyOf(late, steps);
+            longestWaitMs = Arrays.copyOf(longestWaitMs, steps);
+            longestDelayMs = Arrays.copyOf(longestDelayMs, steps);
+        }
     }
 
     private IntStream steps(long fromMs, long toMs) {
