@@ -18,6 +18,16 @@ Three more of the kind were found on the way. An alarm could be created while su
 | In the compiler's snapshot | Every request would copy all waiting replacements and replaced rules |
 | **After compiling** | Chosen. The loop gathers only the layers concerned, from a fresh view, and the queue judges them. A replacement takes a tick longer |
 
-Two requests that cross can still both pass, and `status` then names the alarm. An alarm that a request creates before a `CASCADE` is judged only by the statements before it.
+**Requests that cross.** Each was judged on a view that lacked the other, so both passed. That held for a new alarm or rule beside a replacement, for two replacements, and for an alarm beside a `DROP` and `CREATE` of its input.
+The node now sends a `Premise`: the names that it judged, and a digest of the newest plans above and under them. The sequencer works the digest out again in the request's turn, and refuses if it differs. The node then compiles the request again.
+
+| What the sequencer compares | Verdict |
+|---|---|
+| The time of the last change to any layer | Not built. It needs stored state, and any two new alarms on results would refuse one another |
+| A digest of all layers | Not built, for the second reason |
+| **A digest of the layers concerned** | Chosen. It stores nothing, and only requests that could harm one another are judged twice |
+
+A long request's premise is checked once, before its first instalment. Release 0.5.0 cannot read a premise, so requests can still cross until the upgrade is finalized, and `status` then names the alarm.
+A `CASCADE` also used to excuse every alarm that its request had created before it. It now excuses only those that it drops.
 
 **Tests.** `RulesAsCodeTest.anEditThatKeepsAnUnchangedAlarmFromClearingIsRefused`, the two after it, and `ReplacementsUnderAlarmsTest`.

@@ -2,14 +2,25 @@ package dev.millrace.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.InstanceOfAssertFactories.THROWABLE;
+import static org.junit.jupiter.api.Named.named;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
 
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A replacement may not leave an alarm above it unable to clear or hold. */
 class ReplacementsUnderAlarmsTest {
     private static final String ALARM = "CREATE ALARM a ON peaks RAISE WHEN v > 5;";
+    private static final String COPY = "CREATE OR REPLACE QUERY copy AS SELECT v FROM peaks WHERE v < %d OR v > 5;";
 
     private final Scene scene = new Scene(3, "SELECT id FROM s");
 
@@ -50,9 +61,8 @@ class ReplacementsUnderAlarmsTest {
 
     @Test
     void twoReplacementsThatAreHarmlessAloneAreJudgedTogether() {
-        String copy = "CREATE OR REPLACE QUERY copy AS SELECT v FROM peaks WHERE v < %d OR v > 5;";
-        scene.sql(0, peaksOver(0) + copy.formatted(100) + "CREATE ALARM a ON copy RAISE WHEN v > 5");
-        scene.sql(0, copy.formatted(2));
+        scene.sql(0, peaksOver(0) + COPY.formatted(100) + "CREATE ALARM a ON copy RAISE WHEN v > 5");
+        scene.sql(0, COPY.formatted(2));
 
         assertRefused(0, peaksOver(4));
     }
@@ -78,6 +88,76 @@ class ReplacementsUnderAlarmsTest {
 
         assertThatThrownBy(() -> scene.sql(0, peaksOver(8).replace("AS v", "AS w")))
                 .hasMessageContaining("its columns");
+    }
+
+    @Test
+    void aCascadeElsewhereHidesNoAlarmOfTheRequest() {
+        scene.sql(0, peaksOver(0));
+
+        assertRefused(0, ALARM + "DROP QUERY q CASCADE;" + peaksOver(8));
+        assertAccepted(ALARM + "DROP QUERY peaks CASCADE;" + peaksOver(8));
+    }
+
+    static Stream<Arguments> requestsThatAreHarmlessAlone() {
+        String onCopy = COPY.formatted(100) + "CREATE ALARM a ON copy RAISE WHEN v > 5";
+        String others = IntStream.range(0, 2_100)
+                .mapToObj(n -> "CREATE QUERY other" + n + " AS SELECT id FROM s WHERE id = " + n + ";")
+                .collect(Collectors.joining());
+        return Stream.of(
+                arguments(named("a new alarm", ""), ALARM, peaksOver(8)),
+                arguments(named("a new layer", ""), onCopy, peaksOver(8)),
+                arguments(
+                        named("a subquery", ""),
+                        "CREATE ALARM a ON (SELECT v FROM peaks) RAISE WHEN v > 5",
+                        peaksOver(8)),
+                arguments(named("a guard", ""), ALARM.replace("ALARM", "ALARM IF NOT EXISTS"), peaksOver(8)),
+                arguments(
+                        named("a new rule", ALARM.replace("5", "50")),
+                        ALARM.replace("CREATE", "CREATE OR REPLACE"),
+                        peaksOver(8)),
+                arguments(named("two replacements", onCopy), COPY.formatted(2), peaksOver(4)),
+                arguments(named("a new life", ""), ALARM, "DROP QUERY peaks;" + peaksOver(8)),
+                arguments(named("a long replacement", ""), ALARM, others + peaksOver(8)),
+                arguments(
+                        named("two long requests", ""),
+                        others.replace("other", "more") + ALARM,
+                        others + peaksOver(8)));
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @MethodSource("requestsThatAreHarmlessAlone")
+    void ofTwoThatCrossOneIsRefused(String first, String one, String other) {
+        for (int lagMs : new int[] {-60, -20, -5, 0, 5, 20, 60}) {
+            Scene crossing = new Scene(3, "SELECT id FROM s");
+            crossing.sql(0, peaksOver(0) + first);
+            crossing.world.runFor(1_000);
+
+            CompletableFuture<?> earlier = crossing.node(1).sql(lagMs < 0 ? other : one, null);
+            crossing.world.runFor(Math.abs(lagMs));
+            CompletableFuture<?> later = crossing.node(2).sql(lagMs < 0 ? one : other, null);
+
+            assertThat(Stream.of(earlier, later)
+                            .map(reply ->
+                                    crossing.await(reply.handle((results, refusal) -> Optional.ofNullable(refusal))))
+                            .flatMap(Optional::stream))
+                    .as("the refusals at a lag of %d ms", lagMs)
+                    .singleElement(THROWABLE)
+                    .hasMessageFindingMatch("could never clear|is read by query a");
+        }
+    }
+
+    @Test
+    void requestsThatCrossAndBreakNothingAreAllApplied() {
+        scene.sql(0, peaksOver(0));
+
+        IntStream.range(0, 30)
+                .mapToObj(n ->
+                        scene.node(n % 3).sql(n == 15 ? peaksOver(3) : ALARM.replace(" a ", " a" + n + " "), null))
+                .toList()
+                .forEach(scene::await);
+
+        assertThat(scene.rows(0, "SHOW ALARMS")).hasSize(29);
+        assertThat(shown()).contains("> 3");
     }
 
     private void assertRefused(int node, String statements) {

@@ -4,9 +4,12 @@ import dev.millrace.cluster.definitions.Layers.Layer;
 import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Definition;
 import dev.millrace.cluster.view.DerivedStream;
+import dev.millrace.cluster.view.Premise;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.engine.RegisteredQuery;
+import dev.millrace.engine.time.Edition;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
@@ -24,7 +27,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -34,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Refuses a request that would leave an alarm unable to clear or hold. The planner judges an alarm on the queries that are running. But one of
  * those may be replaced later, or have a replacement that has yet to take over. So this judges the newest definitions, as the request leaves them.
+ * Those go with the request as its {@link Premise}, since another request may change them before its turn.
  */
 final class AlarmsAbove {
     /** A name's newest definition before the request. */
@@ -49,7 +52,7 @@ final class AlarmsAbove {
     private final Known known;
 
     /** By key, what the request leaves defined. */
-    private final Map<String, Statement.CreateQuery> defined = new HashMap<>();
+    private final Map<String, Statement.CreateQuery> defined = new LinkedHashMap<>();
 
     private final List<Statement.CreateQuery> replacements = new ArrayList<>();
     private final Set<String> dropped = new HashSet<>();
@@ -63,6 +66,14 @@ final class AlarmsAbove {
     /** By key, those alarms and all under them. */
     private final Map<String, Standing> standing = new HashMap<>();
 
+    /** The names that an IF NOT EXISTS asked about, and whether each was live. */
+    private final Map<Name, Boolean> asked = new LinkedHashMap<>();
+
+    /** Of the request's alarms on results, whether or not they are to be created. */
+    private boolean namesAlarm;
+
+    private @Nullable Premise premise;
+
     /** Safe on any thread. */
     AlarmsAbove(List<Statement> statements, Known known) {
         this.known = known;
@@ -71,7 +82,10 @@ final class AlarmsAbove {
 
     private void take(Statement statement) {
         if (statement instanceof Statement.Guarded guarded) {
-            if (guarded.guard().mustExist() || !exists(guarded.guard().name())) {
+            namesAlarm |= isAlarmOnResults(guarded.statement());
+            if (guarded.guard().mustExist()
+                    || !guarded.guard().ofQuery()
+                    || !exists(guarded.guard().name())) {
                 take(guarded.statement());
             }
         } else if (statement instanceof Statement.CreateQuery query) {
@@ -88,19 +102,50 @@ final class AlarmsAbove {
     }
 
     private boolean exists(Name name) {
-        QueryInfo newest = known.newestOf(name);
-        return defined.containsKey(name.key()) || (newest != null && !newest.isDropped() && !isDropped(name));
+        boolean isLive = asked.computeIfAbsent(name, unused -> isLive(known.newestOf(name)));
+        return defined.containsKey(name.key()) || (isLive && !isDropped(name));
+    }
+
+    private static boolean isLive(@Nullable QueryInfo life) {
+        return life != null && !life.isDropped();
+    }
+
+    private static boolean isAlarmOnResults(Statement statement) {
+        return statement instanceof Statement.CreateQuery query
+                && query.plan() instanceof QueryPlan.Alarm
+                && query.derived() != null;
     }
 
     private boolean isDropped(Name name) {
         return dropped.contains(name.key()) || (!cascaded.isEmpty() && known.restsOnAny(name, cascaded));
     }
 
-    /** The request's alarms so far may go with it. The planner has judged those on the request's earlier statements. */
     private void cascadeFrom(Name name) {
         dropped.add(name.key());
         cascaded.add(name.key());
-        alarms.clear();
+        List<String> gone = alarms.values().stream()
+                .map(Blame::alarm)
+                .filter(alarm -> restsOn(alarm, name, new HashSet<>()))
+                .map(Name::key)
+                .toList();
+        gone.forEach(alarms::remove);
+        gone.forEach(defined::remove);
+        dropped.addAll(gone);
+    }
+
+    private boolean restsOn(Name reader, Name source, Set<String> searched) {
+        Statement.CreateQuery query = defined.get(reader.key());
+        if (query == null) {
+            return known.restsOnAny(reader, Set.of(source.key()));
+        }
+        return searched.add(reader.key())
+                && (Stream.concat(
+                                        Stream.of(query.stream()),
+                                        query.tables().stream().map(Statement.JoinedTable::name))
+                                .anyMatch(read -> read.key().equals(source.key()))
+                        || inputsOf(derivationOf(query))
+                                .anyMatch(
+                                        input -> input.key().equals(source.key()) || restsOn(input, source, searched)));
     }
 
     private void define(Statement.CreateQuery query) {
@@ -110,13 +155,24 @@ final class AlarmsAbove {
                     .forEach(this::define);
         }
         defined.put(query.name().key(), query);
-        if (query.plan() instanceof QueryPlan.Alarm) {
-            if (query.derived() != null) {
-                alarms.put(query.name().key(), new Blame(query.name(), query.line()));
-            }
-        } else if (query.replaces()) {
+        if (isAlarmOnResults(query)) {
+            namesAlarm = true;
+            alarms.put(query.name().key(), new Blame(query.name(), query.line()));
+        } else if (query.replaces() && !(query.plan() instanceof QueryPlan.Alarm)) {
             replacements.add(query);
         }
+    }
+
+    boolean needsPremise() {
+        return namesAlarm || !replacements.isEmpty();
+    }
+
+    /** Call it once the request has been judged. A voter of an earlier edition could not read a premise, so it then has none. */
+    List<Definition> withPremise(List<Definition> definitions) {
+        return premise == null
+                ? definitions
+                : Stream.concat(definitions.stream(), Stream.of(new Definition.OfPremise(premise)))
+                        .toList();
     }
 
     /** Gives what to run on the loop. Another node may have created an alarm just before, so it asks a fresh view. */
@@ -126,12 +182,25 @@ final class AlarmsAbove {
             boolean viewIsFresh,
             WorkQueue work,
             Consumer<MillraceException> refuse,
+            Runnable compileAgain,
             Consumer<MillraceException> fail) {
-        if (alarms.isEmpty() && replacements.isEmpty()) {
+        if (!needsPremise()) {
             return submit;
         }
+        List<Name> replaced =
+                replacements.stream().map(Statement.CreateQuery::name).toList();
+        List<Name> read = Stream.concat(
+                        asked.keySet().stream(),
+                        defined.values().stream().flatMap(query -> inputsOf(derivationOf(query))))
+                .distinct()
+                .toList();
         Runnable judge = () -> {
-            if (gather(ticks.view())) {
+            ClusterView view = ticks.view();
+            premise = view.follows(Edition.NINTH) ? Premise.of(replaced, read, view) : null;
+            if (asked.entrySet().stream()
+                    .anyMatch(was -> was.getValue() != isLive(Known.newestIn(view.catalog(), was.getKey())))) {
+                compileAgain.run();
+            } else if (gather(view)) {
                 Contained.run(work, this::refusal, refusal -> refusal.ifPresentOrElse(refuse, submit), fail);
             } else {
                 submit.run();
@@ -140,13 +209,19 @@ final class AlarmsAbove {
         return viewIsFresh ? judge : () -> ticks.answerAfterFreshTick(judge, fail);
     }
 
-    /** Returns whether any alarm rests on a replacement. */
+    /** Returns whether any alarm may rest on other definitions than the planner saw. */
     private boolean gather(ClusterView view) {
-        if (replacements.isEmpty() && view.catalog().understudies().isEmpty()) {
+        if (replacements.isEmpty() && view.catalog().understudies().isEmpty() && known.hasQueriesOf(view)) {
             return false;
         }
         Set<Integer> streamIds = new HashSet<>();
-        replacements.forEach(query -> addAlarmsAbove(query.name(), query.line(), view, streamIds));
+        for (Statement.CreateQuery query : replacements) {
+            Premise.findAlarmsAbove(query.name(), view, streamIds, alarm -> {
+                if (!defined.containsKey(alarm.key())) {
+                    alarms.put(alarm.key(), new Blame(alarm, query.line()));
+                }
+            });
+        }
         Set<String> searched = new HashSet<>();
         Deque<Name> left = new ArrayDeque<>();
         alarms.values().forEach(blame -> left.add(blame.alarm));
@@ -154,35 +229,23 @@ final class AlarmsAbove {
             Name name = left.remove();
             if (searched.add(name.key())) {
                 Stream.of(addStanding(name, view), derivationOf(defined.get(name.key())))
-                        .filter(Objects::nonNull)
-                        .flatMap(derivation -> derivation.inputs().stream())
-                        .forEach(input -> left.add(input.query()));
+                        .flatMap(AlarmsAbove::inputsOf)
+                        .forEach(left::add);
             }
         }
         return !alarms.isEmpty();
     }
 
-    private void addAlarmsAbove(Name input, int line, ClusterView view, Set<Integer> streamIds) {
-        view.derived().reading(input).stream()
-                .map(DerivedStream::streamId)
-                .filter(streamIds::add)
-                .flatMap(view.catalog()::queriesOn)
-                .filter(view.catalog()::isNewestDefinition)
-                .toList()
-                .forEach(reader -> {
-                    if (reader.registration().isAlarm()
-                            && !defined.containsKey(reader.name().key())) {
-                        alarms.put(reader.name().key(), new Blame(reader.name(), line));
-                    }
-                    addAlarmsAbove(reader.name(), line, view, streamIds);
-                });
+    private static Stream<Name> inputsOf(@Nullable Derivation derivation) {
+        return derivation == null
+                ? Stream.empty()
+                : derivation.inputs().stream().map(Derivation.Input::query);
     }
 
     /** Gives its derivation, if it has one. */
     private @Nullable Derivation addStanding(Name name, ClusterView view) {
-        QueryInfo heir = view.catalog().understudy(name);
-        QueryInfo newest = heir != null && heir.isReplacement() ? heir : known.newestOf(name);
-        if (newest == null || newest.isDropped()) {
+        QueryInfo newest = view.catalog().newestDefinition(name);
+        if (newest == null) {
             return null;
         }
         DerivedStream read = view.derived().get(newest.registration().streamId());

@@ -285,6 +285,10 @@ final class Known implements Cohorts {
     @Nullable
     QueryInfo newestOf(Name name) {
         readQueries = true;
+        return newestIn(catalog, name);
+    }
+
+    static @Nullable QueryInfo newestIn(Catalog catalog, Name name) {
         List<QueryInfo> lives = catalog.lives(name);
         return lives.isEmpty() ? null : lives.get(lives.size() - 1);
     }
@@ -301,11 +305,15 @@ final class Known implements Cohorts {
     }
 
     boolean isStillSo(ClusterView view) {
-        Catalog now = view.catalog();
         Known again = new Known(view, occasion);
         return again.level == level
                 && again.streams.equals(streams)
                 && (!readCohorts || again.stopped.equals(stopped))
-                && (!readQueries || (now.equals(catalog) && now.queryVersion() == queryVersion));
+                && (!readQueries || hasQueriesOf(view));
+    }
+
+    /** Whether no query has changed since this was made. */
+    boolean hasQueriesOf(ClusterView view) {
+        return view.catalog().equals(catalog) && view.catalog().queryVersion() == queryVersion;
     }
 }

@@ -204,8 +204,10 @@ public final class SqlRequests {
         List<NewQuery> newQueries = newQueriesIn(statements);
         WrittenRows rows = WrittenRows.of(statements);
         IdleOrders orders = new IdleOrders(definitions);
+        AlarmsAbove alarmsAbove = new AlarmsAbove(statements, known);
         Function<List<Definition>, Runnable> prepare = all -> {
-            Submission.Definitions submission = asSubmission(request, Instalments.of(orders.markIn(all)));
+            Submission.Definitions submission =
+                    asSubmission(request, Instalments.of(alarmsAbove.withPremise(orders.markIn(all))));
             List<Submission.Definitions> pieces = Pieces.of(submission, id, all.size());
             return () -> submit(
                     request,
@@ -223,8 +225,9 @@ public final class SqlRequests {
                     });
         };
         Consumer<MillraceException> fail = request.reply()::completeExceptionally;
+        Runnable prepareAgain = () -> queueOf(request).submit(() -> prepare.apply(definitions), Runnable::run);
         Runnable submit = defined.backfills().isEmpty()
-                ? prepare.apply(definitions)
+                ? alarmsAbove.needsPremise() ? prepareAgain : prepare.apply(definitions)
                 : new BackfillStarts(
                         ticks,
                         history,
@@ -232,20 +235,18 @@ public final class SqlRequests {
                         starts ->
                                 queueOf(request).submit(() -> prepare.apply(defined.startingAt(starts)), Runnable::run),
                         fail)::find;
-        Runnable submitMarked = defined.backfills().isEmpty()
-                ? () -> queueOf(request).submit(() -> prepare.apply(definitions), Runnable::run)
-                : submit;
+        Runnable submitMarked = defined.backfills().isEmpty() ? prepareAgain : submit;
         Runnable goOn = new ClosedWindows(ticks, statements, fail)
                 .before(() -> orders.find(
                         loop, ticks.view(), alarms, () -> loop.contain(orders.any() ? submitMarked : submit, fail)));
-        return new AlarmsAbove(statements, known)
-                .before(
-                        () -> loop.contain(goOn, fail),
-                        ticks,
-                        viewIsFresh || known.gaveCohorts(),
-                        queueOf(request),
-                        refusal -> refuseForGood(request, refusal, true),
-                        fail);
+        return alarmsAbove.before(
+                () -> loop.contain(goOn, fail),
+                ticks,
+                viewIsFresh || known.gaveCohorts(),
+                queueOf(request),
+                refusal -> refuseForGood(request, refusal, true),
+                () -> compile(request, true),
+                fail);
     }
 
     /** A voter of the seventh edition would store the word in place of the path. */

@@ -15,7 +15,6 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -134,23 +133,36 @@ final class OutdatedQueriesTest {
     }
 
     @Test
-    void aReaderIsNamedOnceAReplacementUnderItKeepsItFromClearing() {
-        Site site = new Site(new World(2), 0);
-        String input =
-                "QUERY q AS SELECT MAX(v) AS v FROM TUMBLE(s, accepted_at, INTERVAL '1' SECOND) GROUP BY window_end";
-        site.sql(Site.ADMIN, "CREATE STREAM s (v INT); CREATE " + input);
-
-        // Either is refused after the other, so they come at once.
-        Stream.of("CREATE ALARM a ON q RAISE WHEN v > 5", "CREATE OR REPLACE " + input + " HAVING MAX(v) > 5")
-                .map(statement -> site.as(Site.ADMIN).sql(statement, null))
-                .toList()
-                .forEach(site::await);
+    void aReaderIsNamedOnceAReplacementUnderItKeepsItFromClearing() throws IOException {
+        Site site = open("older-plans/replaced", 17);
+        finalizeUpgrade(site);
         site.runFor(8_000);
         assertThat(namedByStatus(site)).containsExactly("a");
 
-        site.sql(Site.ADMIN, "CREATE OR REPLACE " + input);
+        site.sql(Site.ADMIN, peaksOf("SECOND"));
         site.runFor(8_000);
         assertThat(namedByStatus(site)).isEmpty();
+    }
+
+    @Test
+    void soIsOneOfANewClusterUntilTheReplacementThatItNeedsTakesOver() {
+        Site site = new Site(new World(2), 0);
+        site.sql(Site.ADMIN, "CREATE STREAM s (v INT);" + peaksOf("MINUTE"));
+        site.sql(Site.ADMIN, peaksOf("MINUTE") + " HAVING MAX(v) > 5");
+        site.runFor(125_000);
+        assertThat(namedByStatus(site)).isEmpty();
+
+        site.sql(Site.ADMIN, peaksOf("MINUTE") + "; CREATE ALARM a ON q RAISE WHEN v > 5");
+        site.runFor(8_000);
+        assertThat(namedByStatus(site)).containsExactly("a");
+
+        site.runFor(120_000);
+        assertThat(namedByStatus(site)).isEmpty();
+    }
+
+    private static String peaksOf(String unit) {
+        return "CREATE OR REPLACE QUERY q AS SELECT MAX(v) AS v FROM TUMBLE(s, accepted_at, INTERVAL '1' " + unit
+                + ") GROUP BY window_end";
     }
 
     private static Site levelSeven() throws IOException {

@@ -35,6 +35,7 @@ import dev.millrace.cluster.sequencer.watermarks.SourceWait;
 import dev.millrace.cluster.sequencer.watermarks.StatedSources;
 import dev.millrace.cluster.sequencer.watermarks.Watermarks;
 import dev.millrace.cluster.ticks.Envelope;
+import dev.millrace.cluster.view.ApplyPlan;
 import dev.millrace.cluster.view.Caller;
 import dev.millrace.cluster.view.Cases;
 import dev.millrace.cluster.view.Chain;
@@ -546,6 +547,8 @@ public final class SequencerState {
         long[] plan = verdict.plan();
         if (foregone != null) {
             return foregone;
+        } else if (whole.premise() != null && !whole.premise().holdsIn(view)) {
+            return ApplyPlan.OUTDATED;
         } else if (verdict.refusal() != null) {
             return remembered(request, verdict.refusal());
         } else if (plan != null && MixedList.isPlan(plan)) {

@@ -281,6 +281,14 @@ public final class Catalog {
         return understudy == null || !understudy.isReplacement();
     }
 
+    /** Null unless the name is live. */
+    public @Nullable QueryInfo newestDefinition(Name name) {
+        return Stream.concat(lives(name).stream(), Stream.ofNullable(understudy(name)))
+                .filter(this::isNewestDefinition)
+                .findAny()
+                .orElse(null);
+    }
+
     /** The registrations that have given windows under this name, oldest first. Unlike the rest, it is safe from any thread. */
     public List<QueryInfo> lives(Name name) {
         return livesByKey.getOrDefault(name.key(), List.of());

@@ -34,7 +34,8 @@ public sealed interface Definition
                 Definition.OfRetention,
                 Definition.OfBackfill,
                 Definition.OfIdleAction,
-                Definition.OfReplacement {
+                Definition.OfReplacement,
+                Definition.OfPremise {
     static int checksumOf(Schema schema) {
         return Codec.of(Schema.class).encode(schema).checksum();
     }
@@ -116,6 +117,9 @@ public sealed interface Definition
 
     /** From the ninth edition. */
     record OfReplacement(Statement.ReplaceRows statement) implements Definition {}
+
+    /** It is the last of its request, and has no result. From the ninth edition. */
+    record OfPremise(Premise premise) implements Definition {}
 
     record OfSink(Statement.CreateSink statement) implements Definition {}
 

@@ -142,6 +142,8 @@ final class Draft {
             plan = planned.plan();
             registry.requireStillSo(plan);
             results.add(plan.report());
+        } else if (definition instanceof Definition.OfPremise last) {
+            registry.requireStillSo(last.premise());
         } else if (definition instanceof Definition.OfRefusal refusal) {
             throw refusal.refused().toException();
         } else {

@@ -4,6 +4,7 @@ import dev.millrace.cluster.sequencer.commands.Decision;
 import dev.millrace.cluster.ticks.Envelope;
 import dev.millrace.cluster.view.Definition;
 import dev.millrace.cluster.view.Outcome;
+import dev.millrace.cluster.view.Premise;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.records.ErrorCode;
 import java.util.ArrayList;
@@ -24,8 +25,9 @@ public final class Gathering {
     /** The newest piece is {@code latest}, which came in the tick of {@code heardAt}. */
     public record Saved(Envelope latest, long heardAt, List<Definition> statements) {}
 
-    /** A whole request, in its last piece's envelope. */
-    public record Whole(Envelope envelope, Mentions mentions) {
+    /** A whole request, in its last piece's envelope. Its premise is kept apart, since that must hold before any instalment. */
+    public record Whole(
+            Envelope envelope, Mentions mentions, @Nullable Premise premise) {
         public Submission.Definitions request() {
             return (Submission.Definitions) envelope.submission();
         }
@@ -122,9 +124,16 @@ public final class Gathering {
                 .forEach(instalment -> Instalments.open(instalment).forEach(mentions::note));
         if (labelIn(piece).isLast()) {
             Submission.Definitions last = (Submission.Definitions) piece.submission();
-            Submission request = new Submission.Definitions(last.caller(), statements, last.number(), last.digest());
+            Premise premise = !statements.isEmpty()
+                            && statements.get(statements.size() - 1) instanceof Definition.OfPremise stated
+                    ? stated.premise()
+                    : null;
+            List<Definition> rest = premise == null ? statements : statements.subList(0, statements.size() - 1);
+            Submission request = new Submission.Definitions(last.caller(), rest, last.number(), last.digest());
             whole = new Whole(
-                    new Envelope(piece.incarnation(), piece.number(), piece.settledBelow(), request), mentions);
+                    new Envelope(piece.incarnation(), piece.number(), piece.settledBelow(), request),
+                    mentions,
+                    premise);
         }
     }
 

@@ -12,6 +12,7 @@ import dev.millrace.cluster.view.Definition;
 import dev.millrace.cluster.view.HeavyLane;
 import dev.millrace.cluster.view.Outcome;
 import dev.millrace.cluster.view.Owners;
+import dev.millrace.cluster.view.Premise;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.Spells;
@@ -40,7 +41,6 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What only voters keep of the catalog: the text of each definition, and which lanes each stream feeds. */
@@ -174,6 +174,12 @@ public final class Registry {
         if (settledAt > plan.readAt()
                 || plan.items().stream()
                         .anyMatch(item -> item.found() != null && !item.found().equals(found(item.name())))) {
+            throw ApplyPlan.OUTDATED.toException();
+        }
+    }
+
+    void requireStillSo(Premise premise) {
+        if (!premise.holdsIn(view)) {
             throw ApplyPlan.OUTDATED.toException();
         }
     }
@@ -327,11 +333,7 @@ public final class Registry {
     }
 
     private Optional<QueryInfo> newestDefinition(Name name) {
-        return Stream.concat(
-                        view.catalog().lives(name).stream(),
-                        Stream.ofNullable(view.catalog().understudy(name)))
-                .filter(view.catalog()::isNewestDefinition)
-                .findAny();
+        return Optional.ofNullable(view.catalog().newestDefinition(name));
     }
 
     public Saved snapshot() {
