@@ -106,7 +106,7 @@ def probes(site):
         load.await_more()
         lonely.kill()
         status = cluster.await_status("the dead node to be named", lambda each: lonely.address in str(each["problems"]))
-        yield equal("ready, with a node down", status["ready"], False)
+        yield equal(f"ready, with a node down and the problems {status['problems']}", status["ready"], False)
         shutil.rmtree(lonely.data_dir)
         acknowledged = len(load.acks)
         cluster.start()
