@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -160,7 +161,7 @@ public final class IngestCommand extends ClientCommand {
 
     private void sendPipe(MillraceClient client, Schema schema, Delivery delivery) throws IOException {
         try (Pipe pipe = new Pipe(client, delivery, file, schema, input)) {
-            sendAll(pipe, pipe::send);
+            sendAll(pipe, pipe::send, () -> false);
         }
         report(0, delivery.late());
         delivery.checkNoneWasLate();
@@ -186,7 +187,7 @@ public final class IngestCommand extends ClientCommand {
 
     private void sendFile(Path path, Parts<EncodedRows> records, Schema schema, Delivery delivery) throws IOException {
         Upload upload = new Upload(delivery, new FileSource(delivery, path, producerId), schema, restarts);
-        sendAll(records, upload::send);
+        sendAll(records, upload::send, upload::isInMidPart);
         upload.checkComplete();
         report(upload.sentBefore(), delivery.late());
         // A command that fails is run again, and must then find that the file is in.
@@ -203,11 +204,15 @@ public final class IngestCommand extends ClientCommand {
         }
     }
 
-    private void sendAll(Parts<EncodedRows> records, Consumer<RecordFile.Part<EncodedRows>> send) throws IOException {
+    private void sendAll(
+            Parts<EncodedRows> records, Consumer<RecordFile.Part<EncodedRows>> send, BooleanSupplier isInMidPart)
+            throws IOException {
         try {
             sendParts(records, send);
         } catch (MillraceException error) {
-            throw new MillraceException(error.code(), error.getMessage() + " (" + howFar(error, records.place()) + ")");
+            boolean inDoubt = error.code() == ErrorCode.OUTCOME_UNKNOWN || isInMidPart.getAsBoolean();
+            throw new MillraceException(
+                    error.code(), error.getMessage() + " (" + howFar(inDoubt, records.place()) + ")");
         }
     }
 
@@ -222,8 +227,7 @@ public final class IngestCommand extends ClientCommand {
         }
     }
 
-    private String howFar(MillraceException error, String place) {
-        boolean inDoubt = error.code() == ErrorCode.OUTCOME_UNKNOWN;
+    private String howFar(boolean inDoubt, String place) {
         if (accepted == 0 && !inDoubt) {
             return "nothing was accepted";
         }

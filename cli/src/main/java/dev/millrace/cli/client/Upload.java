@@ -2,12 +2,14 @@ package dev.millrace.cli.client;
 
 import dev.millrace.cli.CommandFailure;
 import dev.millrace.cli.input.RecordFile;
+import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.Condition;
 import dev.millrace.records.EncodedRows;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Schema;
 import dev.millrace.records.encoding.RowsDigest;
+import dev.millrace.records.encoding.RowsReader;
 import java.security.SecureRandom;
 
 /**
@@ -28,10 +30,17 @@ final class Upload {
 
     private long sentBefore;
 
+    /** A query on measured time may have room for only so much history in one request. */
+    private final boolean isHistory;
+
+    private int requestRows = Integer.MAX_VALUE;
+    private boolean isInMidPart;
+
     Upload(Delivery delivery, FileSource file, Schema schema, boolean restarts) {
         this.delivery = delivery;
         this.file = file;
         this.restarts = restarts;
+        isHistory = schema.watermark() != null;
         rowsRead = new RowsDigest(schema.types());
     }
 
@@ -42,13 +51,23 @@ final class Upload {
             noteStored(delivery.position(source));
         }
         EncodedRows rest = passOverTaken(part.content());
-        while (rest.rowCount() > 0 && !tryToSend(rest)) {
-            int before = rest.rowCount();
-            rest = passOverTaken(rest);
-            if (rest.rowCount() == before && !restarts) {
-                throw new CommandFailure("another command is sending this file to " + delivery.stream());
+        while (rest.rowCount() > 0) {
+            EncodedRows first = RowsReader.firstChunks(rest.bytes(), requestRows);
+            try {
+                rest = tryToSend(first) ? rest.after(first) : passOverNewlyTaken(rest);
+                isInMidPart = rest.rowCount() > 0 && rest.rowCount() < part.rowCount();
+            } catch (MillraceException error) {
+                requestRows = first.rowCount() / 2;
+                if (!isHistory || error.code() != ErrorCode.LIMIT_EXCEEDED || requestRows <= ColumnBatch.MAX_ROWS) {
+                    throw error;
+                }
             }
         }
+    }
+
+    /** Whether some rows of the last part were taken, but not all. */
+    boolean isInMidPart() {
+        return isInMidPart;
     }
 
     /** To be called at the file's end. */
@@ -68,6 +87,14 @@ final class Upload {
 
     long sentBefore() {
         return sentBefore;
+    }
+
+    private EncodedRows passOverNewlyTaken(EncodedRows rows) {
+        EncodedRows rest = passOverTaken(rows);
+        if (rest.rowCount() == rows.rowCount() && !restarts) {
+            throw new CommandFailure("another command is sending this file to " + delivery.stream());
+        }
+        return rest;
     }
 
     private EncodedRows passOverTaken(EncodedRows rows) {

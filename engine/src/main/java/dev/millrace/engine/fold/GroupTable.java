@@ -18,8 +18,6 @@ import org.jspecify.annotations.Nullable;
 /** Aggregates a template's matches by entry and keys, in a cell for each group. */
 final class GroupTable extends FoldTable {
     /** What a group takes in the table of each key. */
-    private static final int KEY_BYTES = 24;
-
     final int keyCount;
 
     private final Grouping grouping;
@@ -334,7 +332,7 @@ final class GroupTable extends FoldTable {
     }
 
     private long keyBytes() {
-        return (long) keyCount * KEY_BYTES;
+        return (long) keyCount * FoldShape.KEY_BYTES;
     }
 
     private long heldBytes() {

@@ -25,6 +25,9 @@ import java.util.stream.Stream;
  * @param states distinct, and none for an alert
  */
 public record FoldShape(List<Expr> columns, List<State> states) {
+    /** What a fold counts for each key of a group, beside its text. */
+    public static final int KEY_BYTES = 24;
+
     public record State(StateKind kind, Expr argument) {
         public static final State RECORD_COUNT = new State(StateKind.COUNT, Literals.TRUE);
 
@@ -94,6 +97,11 @@ public record FoldShape(List<Expr> columns, List<State> states) {
 
     public CellLayout newLayout() {
         return new CellLayout(states.stream().map(State::kind).toList());
+    }
+
+    /** What a fold counts for a group, beside its texts. */
+    public long groupBytes() {
+        return (long) newLayout().wordCount() * Long.BYTES + (long) columns.size() * KEY_BYTES;
     }
 
     /** Every expression that it evaluates over a record row. */

@@ -44,6 +44,12 @@ public record StampSummary(List<Run> runs, int tailRows, long tailMedian) {
         }
     }
 
+    /** From the earliest stamp that it tells of to the latest. */
+    public long spanMs() {
+        return runs.stream().mapToLong(Run::to).max().orElse(0)
+                - runs.stream().mapToLong(Run::from).min().orElse(0);
+    }
+
     /** May sort the stamps, which are in the request's order. */
     static StampSummary of(long[] stamps, int count, long maxJumpMs) {
         long[] tail = Arrays.copyOfRange(stamps, Math.max(0, count - DataClock.WITNESSES), count);

@@ -42,9 +42,6 @@ final class Budget {
         UNAVOIDABLE
     }
 
-    /** Finishing may take twice this, which must still fit in a frame. */
-    private static final long MOST_BYTES = 120 << 20;
-
     /** Longer than the three holders may take over their turns at a rerun. */
     private static final long HOPELESS_AFTER_MS = 240_000;
 
@@ -122,7 +119,7 @@ final class Budget {
     /** For one fork. */
     long nextLimitBytes() {
         if (granted.containsValue(Leeway.OVERSIZED)) {
-            return oversizedBytes();
+            return memory.oversizedPartialBytes();
         }
         return least == Leeway.USUAL && granted.isEmpty() ? PIECES_FOR_A_FORK * memory.pieceBytes() : mostBytes();
     }
@@ -139,8 +136,8 @@ final class Budget {
         long bytes = switch (leeway) {
             case USUAL -> time < roomyUntil ? mostBytes() : usualBytes;
             case ALL_ROOM -> mostBytes();
-            case OVERSIZED -> oversizedBytes();
-            case UNAVOIDABLE -> forked ? MOST_BYTES : mostBytes();
+            case OVERSIZED -> memory.oversizedPartialBytes();
+            case UNAVOIDABLE -> forked ? MemoryAccount.LARGEST_PARTIAL_BYTES : mostBytes();
         };
         LongSupplier cpuNanos = !forked && leeway == Leeway.USUAL ? clock::threadCpuNanos : FoldLimits.UNTIMED;
         return new FoldTask.Orders(
@@ -196,14 +193,14 @@ final class Budget {
                         <= map.leases().owedThrough(request.shard(), memory.indivisiblePieceBytes()))) {
             // Some replica has closed this epoch, so it can be done.
             grant(Leeway.UNAVOIDABLE, outgrew, orders);
-            if (forked && orders.limits().bytes() >= MOST_BYTES) {
+            if (forked && orders.limits().bytes() >= MemoryAccount.LARGEST_PARTIAL_BYTES) {
                 requests.forEach(this::stopIfHopeless);
             }
         } else if (forked
                 && orders.scope().slices().size() == 1
                 && !canSlice(culprits.get(0), outgrew)
                 && orders.limits().bytes() <= mostBytes()
-                && oversizedBytes() > mostBytes()) {
+                && memory.oversizedPartialBytes() > mostBytes()) {
             grant(Leeway.OVERSIZED, outgrew, orders);
         } else if (orders.scope().slices().size() == 1) {
             requests.forEach(request -> submit(request.asAtLimit(), outgrew, orders));
@@ -309,10 +306,6 @@ final class Budget {
     }
 
     private long mostBytes() {
-        return Math.min(MOST_BYTES, memory.indivisiblePieceBytes());
-    }
-
-    private long oversizedBytes() {
-        return Math.min(MOST_BYTES, memory.oversizedPieceBytes());
+        return Math.min(MemoryAccount.LARGEST_PARTIAL_BYTES, memory.indivisiblePieceBytes());
     }
 }

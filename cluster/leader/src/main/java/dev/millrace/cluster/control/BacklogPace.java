@@ -138,7 +138,9 @@ final class BacklogPace {
             long endOfBurst = endOfBurst(streamId, stream);
             stream.stoodStillIn = waits.standsStill(streamId) ? stream.second : stream.stoodStillIn;
             // The step that closes the windows which the end of a wait has freed takes its rows first.
-            long before = stream.second - stream.stoodStillIn <= 1 ? stream.allowedBefore : endOfBurst;
+            boolean pilesUp = stream.second - stream.stoodStillIn <= 1;
+            // A replay that is held back looks like a wait too, in which its rows seem to cost next to nothing.
+            long before = pilesUp ? Math.min(stream.allowedBefore, endOfBurst) : endOfBurst;
             if (before != Long.MAX_VALUE) {
                 decide.accept(new Decision.RowsAllowed(streamId, before));
             }

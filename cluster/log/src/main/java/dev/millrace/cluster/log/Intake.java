@@ -57,6 +57,7 @@ final class Intake {
     private final MemoryAccount.Share memory;
     private final MemoryAccount account;
     private final ZeroBasedStreams zeroBased;
+    private final StepRoom stepRoom;
     private final Rejections rejections;
     private long recordsEntered;
     private long recordsLate;
@@ -72,6 +73,7 @@ final class Intake {
             PageReader pages) {
         this.clockWitness = clockWitness;
         this.zeroBased = new ZeroBasedStreams(ticks, pages);
+        this.stepRoom = new StepRoom(environment, ticks.view());
         this.rejections = new Rejections(environment.clock());
         this.ticks = ticks;
         this.store = store;
@@ -222,7 +224,7 @@ final class Intake {
                     stamps == null ? -1 : stamps.tailMedian(),
                     ticket);
             long tableBytes = stream.schema().isTable() ? TableSizes.bytesOf(stream.schema(), rows) : 0;
-            Runnable take = () -> {
+            Runnable pack = () -> {
                 MillraceException noRoom = tableBytes == 0
                         ? null
                         : TableRoom.refusalOfLoad(tableBytes, account, () -> packer.addsNoKey(stream, rows.bytes()));
@@ -243,6 +245,10 @@ final class Intake {
                                 : () -> packer.add(stream, parcel),
                         ticket::fail);
             };
+            Runnable take = summary == null
+                    ? pack
+                    : () -> stepRoom.check(
+                            stream, rows, summary, pack, noRoom -> packer.refuseUnlessRepeat(stream, parcel, noRoom));
             DayNumbers.EarlyTime early =
                     format == RecordFormat.BINARY ? null : DayNumbers.earlyTimeIn(stream.schema(), rows);
             if (early == null) {

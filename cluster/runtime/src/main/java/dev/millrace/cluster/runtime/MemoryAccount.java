@@ -12,6 +12,9 @@ public final class MemoryAccount {
     /** A few tens of milliseconds' work, however large the heap. */
     private static final long LARGEST_PIECE_BYTES = 8 << 20;
 
+    /** Finishing one may take twice this, which must still fit in a frame. */
+    public static final long LARGEST_PARTIAL_BYTES = 120 << 20;
+
     private static final int PIECES_IN_INBOXES = 8;
 
     /** It must fit in a frame. */
@@ -93,6 +96,11 @@ public final class MemoryAccount {
         long spareBytes = (stateLimit - stateBytes.get()) / COPIES_OF_AN_OVERSIZED_PIECE;
         long mostBytes = Math.min(LARGEST_INDIVISIBLE_PIECE_BYTES, stateLimit / OVERSIZED_PIECES_IN_STATE);
         return Math.max(indivisiblePieceBytes, Math.min(mostBytes, spareBytes));
+    }
+
+    /** The same for a partial that is being folded. */
+    public long oversizedPartialBytes() {
+        return Math.min(LARGEST_PARTIAL_BYTES, oversizedPieceBytes());
     }
 
     /** What a fork may always hold once it cannot be split. */
