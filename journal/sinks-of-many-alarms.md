@@ -49,6 +49,5 @@ Then no alarm of the cohort paged again. A branch now stays alone until it rests
 
 ## Left as it is
 
-- Another pattern begins afresh. To keep the backlog, the sink would need to know since when it has followed each name.
 - 10,000 alarms that raise at once take [2.7 s](../docs/sinks.md#speed), where 10,000 keys of one alarm take 0.4 s. Each has an attempt, a read and two moves of its own.
 - A retry to Alertmanager may be joined with other alerts under another key, which Alertmanager ignores. The simulator's checker tells a repeat by its alerts.

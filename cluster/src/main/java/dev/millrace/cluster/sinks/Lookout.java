@@ -4,11 +4,12 @@ import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.Sink;
+import dev.millrace.cluster.view.SinkMarks;
+import dev.millrace.cluster.view.SinkPlaces;
 import dev.millrace.cluster.view.SinkPosition;
 import dev.millrace.cluster.view.SinkWatch;
 import dev.millrace.records.Name;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,16 +54,15 @@ final class Lookout {
 
     private final PatternAttempt whole;
     private final ClusterView view;
-    private final Places places;
+    private final SinkPlaces places;
     private final PatternNotices notices;
     private final Consumer<Name> onDebt;
     private final Scouts scouts;
     private final Map<String, Watched> byKey = new LinkedHashMap<>();
 
-    /** As the view had it when this began, with the marks that it has apart. */
-    private final SinkWatch begun;
+    /** As the view had it when this began. */
+    private final SinkMarks firstMarks;
 
-    private final Map<String, Long> begunBehind = new HashMap<>();
     private long newestQueryId;
 
     Lookout(PatternAttempt whole, PatternNotices notices, Consumer<Name> onDebt) {
@@ -72,15 +72,15 @@ final class Lookout {
         view = whole.context.view();
         places = whole.places;
         scouts = new Scouts(whole, this);
-        begun = view.sinks().branchesOf(whole.sink).watch();
-        begun.behind().forEach(some -> some.keys().forEach(key -> begunBehind.put(key, some.mark())));
+        SinkWatch begun = view.sinks().branchesOf(whole.sink).watch();
+        firstMarks = new SinkMarks(begun);
         newestQueryId = begun.newestQueryId();
     }
 
     /** Call it for each name at the start, and whenever one's alarm is created, moved or ended. */
     void place(Name name) {
         view.catalog().rememberedLives(name).forEach(life -> newestQueryId = Math.max(newestQueryId, life.id()));
-        Sink branch = places.of(name, Places.NO_MARK);
+        Sink branch = places.of(name, SinkPlaces.NO_MARK);
         Watched known = byKey.get(name.key());
         if (known != null
                 && (branch == null
@@ -94,7 +94,7 @@ final class Lookout {
         }
         QueryInfo life = branch.life(view.catalog()).orElse(null);
         Watched watched = byKey.computeIfAbsent(
-                name.key(), key -> new Watched(name, branch.position().life(), firstMarkOf(branch, life)));
+                name.key(), key -> new Watched(name, branch.position().life(), firstMarks.of(branch, life)));
         Cohort cohort = life == null || branch.position().isOver() ? null : Cohort.of(life, view);
         if (cohort == null || cohort.hasEnded()) {
             leaveToBranch(watched, Debt.ofEnd(watched.life));
@@ -108,19 +108,11 @@ final class Lookout {
         }
     }
 
-    private long firstMarkOf(Sink branch, @Nullable QueryInfo life) {
-        if (life == null) {
-            return branch.position().logTime();
-        }
-        long saved = begunBehind.getOrDefault(branch.query().key(), begun.mark());
-        return Math.max(life.givesAfter(), life.id() > begun.newestQueryId() ? 0 : saved);
-    }
-
     /** As it is to begin now. */
     @Nullable
     Sink branchOf(Name name) {
         Watched watched = byKey.get(name.key());
-        return places.of(name, watched == null ? Places.NO_MARK : watched.mark());
+        return places.of(name, watched == null ? SinkPlaces.NO_MARK : watched.mark());
     }
 
     /** Null unless its alarm is running. */
@@ -227,8 +219,8 @@ final class Lookout {
             }
             newest = Math.max(newest, watched.mark());
         }
-        long least = Math.max(
-                newest - ABREAST_MS, view.sinks().branchesOf(whole.sink).watch().mark());
+        SinkWatch saved = view.sinks().branchesOf(whole.sink).watch();
+        long least = Math.max(newest - ABREAST_MS, saved.mark());
         long usual = Math.max(least, newest);
         Map<Long, List<String>> behind = new TreeMap<>();
         for (Watched watched : byKey.values()) {
@@ -244,7 +236,8 @@ final class Lookout {
                 behind.entrySet().stream()
                         .map(some -> new SinkWatch.Behind(some.getKey(), List.copyOf(some.getValue())))
                         .toList(),
-                outage);
+                outage,
+                saved.formers());
     }
 
     List<Name> names() {

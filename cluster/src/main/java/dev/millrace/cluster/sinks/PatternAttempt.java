@@ -10,6 +10,7 @@ import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.Sink;
 import dev.millrace.cluster.view.SinkBranch;
 import dev.millrace.cluster.view.SinkNotes;
+import dev.millrace.cluster.view.SinkPlaces;
 import dev.millrace.cluster.view.SinkPosition;
 import dev.millrace.cluster.view.SinkWatch;
 import dev.millrace.cluster.view.Submission;
@@ -52,7 +53,7 @@ final class PatternAttempt implements SinkRun, Poster.Owner {
     /** The last time that Alertmanager was down. */
     final Sink.@Nullable Failure outage;
 
-    final Places places;
+    final SinkPlaces places;
     final Courier courier;
     final SharedFeeds feeds = new SharedFeeds(this);
     final SharedReads reads = new SharedReads(this);
@@ -66,6 +67,7 @@ final class PatternAttempt implements SinkRun, Poster.Owner {
     private final PatternNotices notices;
     private final Gatherer<Name, Move> moves = new Gatherer<>(this, MOST_MOVES_AT_ONCE, this::submit);
     private final MemoryAccount.Share.Holding held;
+    private final long definedAt;
     private final long beganAt;
     private long movedAt;
     private long lossVersion = -1;
@@ -81,6 +83,7 @@ final class PatternAttempt implements SinkRun, Poster.Owner {
         this.sink = sink;
         this.tenure = tenure;
         view = context.view();
+        definedAt = view.sinks().branchesOf(sink).definedAt();
         beganAt = view.time();
         movedAt = sink.progress().movedAt();
         pattern = view.sinks().branchesOf(sink).pattern();
@@ -88,7 +91,7 @@ final class PatternAttempt implements SinkRun, Poster.Owner {
                 ? sink.failure()
                 : view.sinks().branchesOf(sink).watch().outage();
         held = context.memory().newHoldingForAlarms();
-        places = new Places(sink, view);
+        places = new SinkPlaces(sink, view);
         courier = new Courier(this, tenure);
         notices = new PatternNotices(
                 this, courier, view.sinks().notesOf(sink.name()).told());
@@ -233,8 +236,8 @@ final class PatternAttempt implements SinkRun, Poster.Owner {
                 && now != null
                 && !now.paused()
                 && now.turn() == sink.turn()
-                && now.createdAt() == sink.createdAt()
                 && now.query().equals(sink.query())
+                && view.sinks().branchesOf(now).definedAt() == definedAt
                 && now.target().equals(sink.target())
                 && context.clusterId().get().isPresent()
                 && (isMoving || now.progress().movedAt() == movedAt);
@@ -339,9 +342,7 @@ final class PatternAttempt implements SinkRun, Poster.Owner {
         context.ticks()
                 .submit(
                         new Submission.MoveBranches(
-                                name,
-                                sink.createdAt(),
-                                some.stream().map(Move::move).toList()),
+                                name, definedAt, some.stream().map(Move::move).toList()),
                         outcome -> ifStillOn(() -> {
                             if (outcome instanceof Outcome.Done) {
                                 courier.onConfirmed(askedAtMs);

@@ -153,7 +153,10 @@ public final class SinkHost implements Ticks.Listener {
             // A new sink has no post in doubt, unless this node is only replaying its creation.
             if (change instanceof Change.SinkDefined defined
                     && context.ticks().self() != null
-                    && defined.sink().createdAt() == tick.time()) {
+                    && Optional.ofNullable(
+                                    context.view().sinks().get(defined.sink().name()))
+                            .filter(sink -> sink.createdAt() == tick.time())
+                            .isPresent()) {
                 tenures.putIfAbsent(defined.sink().name().key(), new Tenure(context.memory(), false, tick.time()));
             }
         }

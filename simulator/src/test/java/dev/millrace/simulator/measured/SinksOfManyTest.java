@@ -3,41 +3,17 @@ package dev.millrace.simulator.measured;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.millrace.cluster.view.Sink;
-import dev.millrace.cluster.view.SinkBranches;
-import dev.millrace.cluster.view.Sinks;
 import dev.millrace.records.Limits;
-import dev.millrace.records.Name;
 import dev.millrace.simulator.fleet.Host;
-import dev.millrace.simulator.fleet.Shape;
-import dev.millrace.simulator.fleet.Webhooks;
-import dev.millrace.simulator.fleet.Webhooks.Answer;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
-import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** What a sink of many alarms must do beyond a sink of each. Alarm {@code over_N} raises its one key when meter N reads 0. */
-class SinksOfManyTest {
-    private static final String URL = "http://127.0.0.1/api/v2/alerts";
-    private static final String PAGE =
-            "CREATE OR REPLACE SINK page FROM ALARMS LIKE 'over_%' WITH (connector = 'http', url = '" + URL
-                    + "', format = 'alertmanager', min_firing = '0 seconds');";
-    private static final String HOOK = PAGE.replace("'alertmanager', min_firing = '0 seconds'", "'json'");
-
-    private final Desk desk = new Desk(Shape.ofNodes(3).withHeap(256 << 20), "CREATE STREAM s (m INT, v INT)");
-    private final List<Webhooks.Post> posts = desk.fleet.webhooks().postsTo(URL);
-    private final AlertmanagerModel manager = new AlertmanagerModel();
-    private int postsSeen;
-
+/** What a sink of many alarms must do beyond a sink of each. */
+class SinksOfManyTest extends ManyAlarmsDesk {
     @Test
     void exactlyTheRaisedAlarmsFireWithTheirLabelsThoughItsNodeIsKilled() {
         desk.sql(each(IntStream.range(0, 1000), SinksOfManyTest::alarm) + alarm(0).replace("over_", "under_") + PAGE);
@@ -311,98 +287,5 @@ class SinksOfManyTest {
         assertThatThrownBy(() -> desk.sql(
                         each(IntStream.range(0, Limits.SINKS_OF_MANY_ALARMS), n -> PAGE.replace("page", "p" + n))))
                 .hasMessageContaining("past the limit of 32 sinks of many alarms");
-    }
-
-    private static String alarm(int meter) {
-        return "CREATE ALARM over_%1$d WITH (labels = 'team=t%1$d') ON s PER m WHERE m = %1$d RAISE WHEN v = 0;"
-                .formatted(meter);
-    }
-
-    private static String each(IntStream numbers, IntFunction<String> text) {
-        return numbers.mapToObj(text).collect(Collectors.joining());
-    }
-
-    private static Set<String> texts(String prefix, IntStream numbers) {
-        return numbers.mapToObj(number -> prefix + number).collect(Collectors.toSet());
-    }
-
-    private static String labelOf(Map<String, ?> alert, String name) {
-        return alert.get("labels") instanceof Map<?, ?> labels ? Objects.toString(labels.get(name), "") : "";
-    }
-
-    private static boolean fires(Map<String, ?> alert) {
-        return !Objects.equals(alert.get("startsAt"), alert.get("endsAt"));
-    }
-
-    /** The elements of the posts that were taken, leaving out repeats. */
-    private List<Map<String, ?>> alerts() {
-        Set<String> keys = new HashSet<>();
-        List<Map<String, ?>> all = new ArrayList<>();
-        posts.stream()
-                .filter(post -> post.answer() == Answer.TAKES && keys.add(post.key()))
-                .forEach(post -> all.addAll(post.elements()));
-        return all;
-    }
-
-    /** The alarms' names, in either format. */
-    private List<String> raisesHeard() {
-        return alerts().stream()
-                .filter(each -> each.containsKey("rows") || fires(each))
-                .map(each -> each.containsKey("rows") ? String.valueOf(each.get("query")) : labelOf(each, "alertname"))
-                .toList();
-    }
-
-    private List<String> changesOf(String alarm) {
-        return alerts().stream()
-                .filter(line -> alarm.equals(line.get("query")) && line.containsKey("rows"))
-                .flatMap(line -> Webhooks.objectsIn(line.get("rows")).stream())
-                .map(row -> String.valueOf(row.get("alarm")))
-                .toList();
-    }
-
-    private void send(IntStream meters, int volts) {
-        desk.send(null, each(meters, meter -> "{\"m\":" + meter + ",\"v\":" + volts + "}\n"));
-    }
-
-    private Sink sink() {
-        return Objects.requireNonNull(desk.view(0).sinks().get(Name.unquoted("page")));
-    }
-
-    private SinkBranches branches() {
-        return desk.view(0).sinks().branchesOf(sink());
-    }
-
-    private Host runner() {
-        String address = Sinks.runnerOf(sink(), desk.view(0).sinks().runners());
-        return desk.fleet.hosts().stream()
-                .filter(host -> host.address().equals(address))
-                .findAny()
-                .orElseThrow();
-    }
-
-    private void listAlerts() {
-        desk.fleet
-                .webhooks()
-                .listAlertsWith(
-                        () -> {
-                            passPostsOn();
-                            return manager.listing(desk.now());
-                        },
-                        500);
-    }
-
-    private void run(long ms) {
-        desk.world.runFor(ms);
-    }
-
-    private void passPostsOn() {
-        for (; postsSeen < posts.size(); postsSeen++) {
-            manager.take(posts.get(postsSeen), posts.get(postsSeen).at());
-        }
-    }
-
-    private Set<String> firing(String label) {
-        passPostsOn();
-        return manager.firing(label, desk.now());
     }
 }

@@ -7,13 +7,14 @@ import dev.millrace.sql.plan.SinkTarget;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A sink, with all that any node needs to go on with it.
  *
  * @param query the name that it follows, as a subscription would, or else its {@link #pattern}
- * @param shelvedAt for Alertmanager, the time of the last SHELVE of that name since the sink was created, or 0
+ * @param shelvedAt the time of the last SHELVE of that name since the sink was created, or 0
  * @param turn picks the node that runs it. Each failure passes it on, since another node may reach the receiver
  */
 public record Sink(
@@ -68,15 +69,33 @@ public record Sink(
         return pattern().isPresent();
     }
 
+    /** Those that a sink with this {@link #query} follows. */
+    public static Predicate<Name> namesIn(Name followed) {
+        return AlarmPattern.in(followed)
+                .<Predicate<Name>>map(pattern -> new NamePattern(pattern.text())::matches)
+                .orElse(name -> name.key().equals(followed.key()));
+    }
+
+    /** Any two patterns may. */
+    public boolean mayShareNamesWith(Sink other) {
+        return followsMany()
+                ? other.followsMany() || namesIn(query).test(other.query)
+                : namesIn(other.query).test(query);
+    }
+
     public boolean givesAlerts() {
         return target.format() == SinkTarget.Format.ALERTMANAGER;
     }
 
     /** Whether it sends the same lines, wherever to. */
     public boolean sendsTheSameAs(Statement.CreateSink create) {
-        return query.key().equals(create.query().key())
-                && query.isInternal() == create.query().isInternal()
-                && target.format() == create.target().format();
+        return sendsTheSameAs(create.query(), create.target());
+    }
+
+    boolean sendsTheSameAs(Name followed, SinkTarget other) {
+        return query.key().equals(followed.key())
+                && query.isInternal() == followed.isInternal()
+                && target.format() == other.format();
     }
 
     /** What a listing shows of a sink repeats it too. */

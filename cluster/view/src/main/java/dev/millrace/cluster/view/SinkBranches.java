@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What the view has of a sink of many alarms, beside the {@link Sink}. */
@@ -17,17 +18,23 @@ public final class SinkBranches {
     private static final long BRANCH_BYTES = 300;
     private static final long NOTE_BYTES = 64;
     private static final long BEHIND_BYTES = 80;
+    private static final long FORMER_BYTES = 2_000;
 
     private final Name sink;
+    private final long createdAt;
     private final NamePattern pattern;
     private final Map<String, SinkBranch> byKey = new LinkedHashMap<>();
     private SinkWatch watch;
+    /** The names that each of the watch's formers followed. */
+    private List<Predicate<Name>> formerNames = List.of();
+
     private long branchBytes;
 
     SinkBranches(Sink sink) {
         this.sink = sink.name();
+        createdAt = sink.createdAt();
         pattern = new NamePattern(AlarmPattern.in(sink.query()).orElseThrow().text());
-        watch = new SinkWatch(-1, sink.createdAt(), List.of(), null);
+        watch = new SinkWatch(-1, sink.createdAt(), List.of(), null, List.of());
     }
 
     public NamePattern pattern() {
@@ -36,6 +43,23 @@ public final class SinkBranches {
 
     public SinkWatch watch() {
         return watch;
+    }
+
+    /** When it was last given another pattern or format, or else created. */
+    public long definedAt() {
+        return watch.formers().isEmpty()
+                ? createdAt
+                : watch.formers().get(formerNames.size() - 1).until();
+    }
+
+    /** When the last of its definitions that left this name out was replaced, or 0. */
+    long unfollowedUntil(Name alarm) {
+        for (int at = formerNames.size() - 1; at >= 0; at--) {
+            if (!formerNames.get(at).test(alarm)) {
+                return watch.formers().get(at).until();
+            }
+        }
+        return 0;
     }
 
     public SinkBranch of(Name alarm) {
@@ -50,6 +74,7 @@ public final class SinkBranches {
     /** About what it takes of the heap. */
     long bytes() {
         return branchBytes
+                + FORMER_BYTES * formerNames.size()
                 + watch.behind().stream()
                         .mapToLong(some -> BEHIND_BYTES * some.keys().size())
                         .sum();
@@ -80,6 +105,11 @@ public final class SinkBranches {
     }
 
     void take(Change.SinkWatched watched) {
+        if (!watch.formers().equals(watched.watch().formers())) {
+            formerNames = watched.watch().formers().stream()
+                    .map(former -> Sink.namesIn(former.followed()))
+                    .toList();
+        }
         watch = watched.watch();
         watched.forgottenKeys().forEach(key -> branchBytes -= bytesOf(byKey.remove(key)));
     }

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.view;
 
+import dev.millrace.records.Name;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,10 +12,15 @@ import org.jspecify.annotations.Nullable;
  * @param mark of all the names that are not behind
  * @param behind the furthest first
  * @param outage the last run of failures, after which Alertmanager may have forgotten its alerts
+ * @param formers what it followed before it was replaced, the oldest first
  */
-public record SinkWatch(long newestQueryId, long mark, List<Behind> behind, Sink.@Nullable Failure outage) {
+public record SinkWatch(
+        long newestQueryId, long mark, List<Behind> behind, Sink.@Nullable Failure outage, List<Former> formers) {
     /** The keys of the names that have this mark. */
     public record Behind(long mark, List<String> keys) {}
+
+    /** @param followed a {@link Sink#query} */
+    public record Former(Name followed, long until) {}
 
     public long earliestMark() {
         return behind.isEmpty() ? mark : behind.get(0).mark();

@@ -125,7 +125,7 @@ public final class Sinks implements ViewPart {
     /** For the sequencer. */
     public void moveBranches(Submission.MoveBranches moves, Consumer<Change> make) {
         Sink sink = get(moves.sink());
-        if (sink != null && sink.followsMany() && sink.createdAt() == moves.createdAt()) {
+        if (sink != null && sink.followsMany() && branchesOf(sink).definedAt() == moves.definedAt()) {
             branchesOf(sink).move(moves.moves(), sink.paused(), view.time(), make);
         }
     }
@@ -171,7 +171,23 @@ public final class Sinks implements ViewPart {
                 expired -> Arrays.stream(expired.queryIds()).forEach(shelvedIds::remove));
     }
 
+    /** A request may define a sink several times, so only the view knows where each definition takes over. */
     private void define(Sink sink) {
+        Sink old = get(sink.name());
+        if (old == null || !view.follows(Edition.NINTH) || !old.mayShareNamesWith(sink)) {
+            put(sink);
+        } else if (old.sendsTheSameAs(sink.query(), sink.target())) {
+            put(old.withTarget(sink.target()));
+        } else {
+            SinkSuccession.Heir heir = new SinkSuccession(view, old, sink).heir();
+            String key = sink.name().key();
+            byKey.put(key, heir.sink());
+            notesByKey.put(key, new Change.SinkNoted(sink.name(), heir.notes()));
+            branchesByKey.compute(key, (same, former) -> heir.branches());
+        }
+    }
+
+    private void put(Sink sink) {
         Sink former = byKey.put(sink.name().key(), sink);
         if (former != null && !former.progress().equals(sink.progress())) {
             notesByKey.remove(sink.name().key());
@@ -191,12 +207,12 @@ public final class Sinks implements ViewPart {
             if (view.follows(Edition.NINTH)) {
                 shelvedIds.add(alarm.id());
             }
-            byKey.replaceAll((key, sink) ->
-                    sink.givesAlerts() && sink.query().key().equals(alarm.name().key())
-                            ? sink.shelvedAt(handled.time())
-                            : sink);
+            byKey.replaceAll((key, sink) -> (sink.givesAlerts() || view.follows(Edition.NINTH))
+                            && sink.query().key().equals(alarm.name().key())
+                    ? sink.shelvedAt(handled.time())
+                    : sink);
             all().stream()
-                    .filter(sink -> sink.givesAlerts() && sink.followsMany())
+                    .filter(Sink::followsMany)
                     .forEach(sink -> branchesOf(sink).noteShelving(alarm.name(), handled.time()));
         }
     }

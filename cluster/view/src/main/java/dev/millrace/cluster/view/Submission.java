@@ -262,7 +262,7 @@ public sealed interface Submission
     record MoveWatch(MoveNotedSink move, SinkWatch watch, List<String> forgottenKeys) implements Submission {}
 
     /** Only the view tells which of them were made. From the ninth edition. */
-    record MoveBranches(Name sink, long createdAt, List<BranchMove> moves) implements Submission {}
+    record MoveBranches(Name sink, long definedAt, List<BranchMove> moves) implements Submission {}
 
     /** What a {@link MoveNotedSink} is to a sink of one query. */
     record BranchMove(

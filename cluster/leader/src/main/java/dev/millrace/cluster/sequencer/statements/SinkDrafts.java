@@ -15,12 +15,14 @@ import dev.millrace.sql.Statement;
 import dev.millrace.sql.plan.AlarmPattern;
 import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.sql.plan.SinkTarget;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The sinks as they would be after a {@link Draft}'s statements so far. */
@@ -56,15 +58,40 @@ final class SinkDrafts {
         } else if (!sink.equals(existing)) {
             make(new Change.SinkDefined(sink));
         }
-        if (sink.followsMany() && (existing == null || !existing.sendsTheSameAs(create))) {
+        if (sink.followsMany() && (existing == null || !existing.mayShareNamesWith(sink))) {
             make(new Change.SinkWatched(
-                    sink.name(), new SinkWatch(queries.newestId(), view.time(), List.of(), null), List.of()));
+                    sink.name(),
+                    new SinkWatch(queries.newestId(), view.time(), List.of(), null, List.of()),
+                    List.of()));
         }
-        return resultOf(sink.name())
-                .withNotice(
-                        sink.target().lacksSecret()
-                                ? "it sends nothing until CREATE OR REPLACE SINK gives it its secret"
-                                : null);
+        List<String> notices = new ArrayList<>();
+        List<String> left =
+                existing == null || existing.query().equals(sink.query()) ? List.of() : namesLeft(existing, sink);
+        if (!left.isEmpty()) {
+            notices.add("it no longer follows " + Name.someOf(left)
+                    + ", and will not send what may still have waited from there");
+        }
+        if (sink.target().lacksSecret()) {
+            notices.add("it sends nothing until CREATE OR REPLACE SINK gives it its secret");
+        }
+        return resultOf(sink.name()).withNotice(notices.isEmpty() ? null : String.join("; ", notices));
+    }
+
+    /** Those that the sink followed, and that its replacement does not. */
+    private List<String> namesLeft(Sink existing, Sink replacement) {
+        Stream<Name> followed = existing.followsMany()
+                ? view.catalog()
+                        .rememberedQueries()
+                        .filter(query -> query.registration().isAlarm()
+                                && !query.isDropped()
+                                && !query.name().isInternal())
+                        .map(QueryInfo::name)
+                        .filter(Sink.namesIn(existing.query()))
+                : Stream.of(existing.query());
+        return followed.filter(Sink.namesIn(replacement.query()).negate())
+                .map(Name::written)
+                .distinct()
+                .toList();
     }
 
     StatementResult order(Statement.OrderSink order) {
@@ -101,7 +128,7 @@ final class SinkDrafts {
         return names.isEmpty() ? null : "these sinks now wait for a new query of the same name: " + names;
     }
 
-    /** A new address or secret takes over the old one's position. */
+    /** The view puts a replacement where the old one was, for each name that both follow. */
     private Sink replace(Sink existing, Statement.CreateSink given) {
         boolean keepsSecrets = view.follows(Edition.EIGHTH);
         Statement.CreateSink create = keepsSecrets

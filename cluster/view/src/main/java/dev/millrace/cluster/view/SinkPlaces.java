@@ -1,34 +1,26 @@
-package dev.millrace.cluster.sinks;
+package dev.millrace.cluster.view;
 
-import dev.millrace.cluster.view.ClusterView;
-import dev.millrace.cluster.view.Lives;
-import dev.millrace.cluster.view.QueryInfo;
-import dev.millrace.cluster.view.Sink;
-import dev.millrace.cluster.view.SinkBranch;
-import dev.millrace.cluster.view.SinkNotes;
-import dev.millrace.cluster.view.SinkPosition;
 import dev.millrace.records.Name;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Gives each name under a sink of many alarms as the sink that it would have had to itself. */
-record Places(Sink whole, ClusterView view) {
+public record SinkPlaces(Sink whole, ClusterView view) {
     /** Takes no name further than its last move. */
-    static final long NO_MARK = 0;
+    public static final long NO_MARK = 0;
 
-    SinkBranch entryOf(Name alarm) {
+    public SinkBranch entryOf(Name alarm) {
         return view.sinks().branchesOf(whole).of(alarm);
     }
 
     /** Where its last move left it, or else where it begins, and then past the mark. Null if it has had no alarm in the sink's time. */
-    @Nullable
-    Sink of(Name alarm, long mark) {
+    public @Nullable Sink of(Name alarm, long mark) {
         SinkBranch entry = entryOf(alarm);
         Sink.Progress saved = entry.progress();
         if (saved == null) {
             return view.catalog().rememberedLives(alarm).stream()
-                    .filter(life -> life.registration().isAlarm() && life.endsAt() > whole.createdAt())
+                    .filter(life -> life.registration().isAlarm() && life.endsAt() > followedSince(alarm))
                     .findFirst()
                     .map(first -> sinkOf(
                             entry, new Sink.Progress(0, past(mark, first, SinkPosition.atStartOf(first)), null), null))
@@ -47,20 +39,20 @@ record Places(Sink whole, ClusterView view) {
     }
 
     /** A refresh does not go on into the name's next alarm. */
-    SinkNotes notesOf(Name alarm) {
+    public SinkNotes notesOf(Name alarm) {
         SinkBranch entry = entryOf(alarm);
         return entry.progress() != null && entry.progress().position().isOver()
                 ? entry.notes().withRefresh(null)
                 : entry.notes();
     }
 
-    Sink sinkOf(SinkBranch entry, Sink.Progress progress, Sink.@Nullable Failure outage) {
+    public Sink sinkOf(SinkBranch entry, Sink.Progress progress, Sink.@Nullable Failure outage) {
         List<QueryInfo> lives = view.catalog().lives(entry.alarm());
         return new Sink(
                 whole.name(),
                 lives.isEmpty() ? entry.alarm() : lives.get(lives.size() - 1).name(),
                 whole.target(),
-                whole.createdAt(),
+                followedSince(entry.alarm()),
                 whole.paused(),
                 entry.shelvedAt(),
                 progress,
@@ -69,10 +61,14 @@ record Places(Sink whole, ClusterView view) {
     }
 
     /** Whether it has told of its last alarm's end. */
-    boolean isFinished(Sink branch) {
+    public boolean isFinished(Sink branch) {
         return branch.position().isOver()
                 && branch.progress().parcel() == null
                 && nextAlarmOf(branch).isEmpty();
+    }
+
+    private long followedSince(Name alarm) {
+        return Math.max(whole.createdAt(), view.sinks().branchesOf(whole).unfollowedUntil(alarm));
     }
 
     private Optional<QueryInfo> nextAlarmOf(Sink branch) {
@@ -81,7 +77,7 @@ record Places(Sink whole, ClusterView view) {
                 .findFirst();
     }
 
-    SinkPosition past(long mark, QueryInfo life, SinkPosition position) {
+    public SinkPosition past(long mark, QueryInfo life, SinkPosition position) {
         long time = Math.min(mark, life.endsAt());
         return time <= life.givesAfter()
                 ? position
