@@ -64,7 +64,9 @@ public final class TokenGate implements Gate {
             }
 
             @Override
-            public void onViewReplaced() {}
+            public void onViewReplaced() {
+                holdForRefusedProducers();
+            }
         });
     }
 

@@ -56,7 +56,7 @@ public final class HoldUps {
     /** What a sign is about, and whether it is of a stall. */
     private record Topic(Scope scope, boolean isStall) {}
 
-    private record Sign(Scope scope, long madeAtMs) {}
+    private record Sign(Scope scope, boolean isStall, long madeAtMs) {}
 
     private static final class Unanswered {
         final Scope scope;
@@ -263,13 +263,21 @@ public final class HoldUps {
      */
     public long untoldMs() {
         long nowMs = clock.steadyMs();
-        boolean isOutOfTouch = ticks.self() == null || ticks.silenceMs() > Patience.STALL_MS;
         long signAtMs = signsUnderWay.isEmpty() ? Long.MAX_VALUE : signsUnderWay.element().madeAtMs;
-        if (signAtMs < nowMs - Patience.STALL_MS) {
+        if (signAtMs < nowMs - Patience.STALL_MS || hasStallForReports()) {
             return Math.max(Patience.MOST_MS + 1, nowMs - signAtMs);
         }
         long sinceMs = Math.min(signAtMs, unanswered.isEmpty() ? Long.MAX_VALUE : unanswered.element().sinceMs);
-        return isOutOfTouch && sinceMs <= nowMs ? Math.max(1, nowMs - sinceMs) : 0;
+        return isOutOfTouch() && sinceMs <= nowMs ? Math.max(1, nowMs - sinceMs) : 0;
+    }
+
+    private boolean isOutOfTouch() {
+        return ticks.self() == null || ticks.silenceMs() > Patience.STALL_MS;
+    }
+
+    /** A refusal is a stall however new it is, and its rows may have little time left. */
+    private boolean hasStallForReports() {
+        return isOutOfTouch() && signsUnderWay.stream().anyMatch(Sign::isStall);
     }
 
     /** The stream's hold has just saved a request from being late, so more may follow. */
@@ -397,9 +405,13 @@ public final class HoldUps {
         Long told = toldThroughMs.get(topic);
         if (told == null || throughMs >= told + TELLING_GAP_MS) {
             toldThroughMs.put(topic, throughMs);
-            Sign sign = new Sign(topic.scope, nowMs);
+            boolean wasReported = hasStallForReports();
+            Sign sign = new Sign(topic.scope, topic.isStall, nowMs);
             signsUnderWay.add(sign);
             ticks.submit(submissionOf(topic, retryAfterMs), outcome -> signsUnderWay.remove(sign));
+            if (!wasReported && hasStallForReports()) {
+                ticks.reportSoon();
+            }
         }
     }
 

@@ -148,6 +148,10 @@ final class ParentLink {
     void reportNow() {
         secondWayUntilMs = Long.MIN_VALUE;
         oneWayUntilMs = nowMs() + Ticks.SUBMIT_WITHIN_MS;
+        report();
+    }
+
+    void report() {
         heartbeat(false);
     }
 

@@ -189,6 +189,11 @@ public final class TickLink implements Ticks {
         parent.hurry();
     }
 
+    @Override
+    public void reportSoon() {
+        environment.loop().execute(parent::report);
+    }
+
     /** The report goes ahead of any later submission. */
     public void reportNow() {
         parent.reportNow();

@@ -50,6 +50,9 @@ public interface Ticks {
     /** Asks for each tick at once for a while, because this node has work that waits on them. */
     default void hurry() {}
 
+    /** Sends this node's next report on the loop's next turn, for news that no submission can carry. */
+    default void reportSoon() {}
+
     /** Sends it to the leader once. It is not logged, and has no receipt. */
     void vouch(Vouch vouch);
 

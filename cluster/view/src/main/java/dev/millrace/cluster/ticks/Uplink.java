@@ -62,7 +62,8 @@ final class Uplink {
         if (!moreEnvelopes.isEmpty()) {
             nextFlush.ringWithin(waitMs);
         } else if (envelopes.isEmpty()) {
-            nextFlush.ringWithin(moreVouches.isEmpty() ? REPORT_WAIT_MS : VOUCH_WAIT_MS);
+            boolean isOfRows = !moreVouches.isEmpty() || moreReports.stream().anyMatch(report -> report.untoldMs() > 0);
+            nextFlush.ringWithin(isOfRows ? VOUCH_WAIT_MS : REPORT_WAIT_MS);
         }
         vouches.addAll(moreVouches);
         envelopes.addAll(moreEnvelopes);
