@@ -3,11 +3,7 @@ package dev.millrace.client.transport;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.wire.Bytes;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -15,31 +11,13 @@ import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Pursues one request until some node answers it for good. Runs on its route's thread.
+ * Pursues one request until some node answers it for good. {@link Copying} says when to try several at once. Runs on its route's thread.
  *
  * <p>In a {@link Chain}, it names its predecessor, and goes only to a node at which that one has an attempt open, on the same connection if it can. So they
  * arrive in order, a producer that is behind opens no more connections, and when one is sent again, those behind it follow at once.
  */
 final class Call {
-    /** Not counting those at silent nodes, or a lost rack could hold all of them until they timed out. */
-    private static final int MOST_AT_ONCE = 3;
-
     private static final long ATTEMPT_TIMEOUT_MS = 10_000;
-
-    /** Those at a lost rack would otherwise hold much of the budget of connections. */
-    private static final long LOSER_TIMEOUT_MS = 1000;
-
-    private static final long LEAST_RECHECK_MS = 20;
-    private static final long LOOK_GAP_MS = 4;
-
-    /** A producer with more than this under way is behind, and copying them all would not help it. */
-    private static final int MOST_RACED_TOGETHER = 32;
-
-    /** The cluster moves a producer about once a second at most, and at first there is no budget for the copies that go along. */
-    private static final long MOST_BYTES_OF_A_FREE_MOVE = 64 << 10;
-
-    /** Checking and copying a body takes about this part of its allowance. */
-    private static final int ALLOWANCES_IN_A_RACE = 4;
 
     /** Statements that are allowed so long would keep a second node compiling well after the first had answered. */
     private static final long LONG_STATEMENTS_MS = 100;
@@ -55,15 +33,14 @@ final class Call {
     private final long givenAtMs;
     private final long allowanceMs;
 
-    /** Only records take so even a time that a late reply means a stall. */
     private final boolean races;
-
-    private final List<Attempt> open = new ArrayList<>(2);
+    private final OpenAttempts open = new OpenAttempts();
+    private final Copying copying;
     private final Set<Node> tried = new HashSet<>(4);
     private @Nullable Future<?> timer;
     private Chain.@Nullable Link link;
 
-    /** The predecessor's attempt that this call followed in vain. */
+    /** The predecessor's attempt that this call followed in vain. That one may be sound itself, and only have come too late. */
     private @Nullable Attempt falseLead;
 
     /** While true, it need not go where its predecessor is. See {@link Stripes}. */
@@ -96,6 +73,7 @@ final class Call {
         allowanceMs = request.body().length() / policy.bytesPerMs();
         isWatched = allowanceMs >= LONG_STATEMENTS_MS && request.path().equals("/v1/sql");
         races = route.hasChoice() && request.number() != null && request.path().startsWith(Request.streamPath(""));
+        copying = new Copying(this, open, route, allowanceMs, races);
     }
 
     /** Only a numbered request may join a chain. */
@@ -105,11 +83,37 @@ final class Call {
                 : chain.add(Objects.requireNonNull(request.number()).sequence(), this);
         boolean mayMove = races && policy.spreads() && route.canFollow();
         if (mayMove) {
-            route.leaveIfSurging(request.body().length());
+            route.beforeRequest(bodyBytes());
         }
-        isStriped = mayMove && route.stripes().weigh(request.body().length(), startedAtMs);
+        isStriped = mayMove && route.stripes().weigh(bodyBytes(), startedAtMs);
         stripe = isStriped ? route.nextStripe() : null;
         onTimer();
+    }
+
+    boolean isOver() {
+        return reply.isDone();
+    }
+
+    /** It is under way, and none of its attempts has failed or been refused. */
+    boolean isUntroubled() {
+        return failures == 0 && finalRefusal == null && !isOver();
+    }
+
+    boolean isStriped() {
+        return isStriped;
+    }
+
+    int bodyBytes() {
+        return request.body().length();
+    }
+
+    OpenAttempts open() {
+        return open;
+    }
+
+    /** While it does, each change of its predecessor wakes it. */
+    void setAwaitsPredecessor(boolean awaits) {
+        awaitsPredecessor = awaits;
     }
 
     /** It has a new attempt, or has ended. */
@@ -117,7 +121,7 @@ final class Call {
         if (awaitsPredecessor) {
             onTimer();
         } else if (!open.isEmpty() && finalRefusal == null && !reply.isDone()) {
-            followAgain(open.get(open.size() - 1));
+            followAgain(open.newest());
         }
     }
 
@@ -127,10 +131,9 @@ final class Call {
      */
     private void followAgain(Attempt latest) {
         Call before = predecessor();
-        Attempt lead = latest.lead;
-        Attempt newLead = before == null ? null : before.attemptAt(latest.node);
-        if (lead != null && lead.isOutOfOrder && newLead != null && !newLead.isOutOfOrder) {
-            latest.isOutOfOrder = true;
+        Attempt newLead = before == null ? null : before.open.at(latest.node);
+        if (latest.followsOneOutOfOrder() && newLead != null && !newLead.isOutOfOrder()) {
+            latest.noteOutOfOrder();
             sendTo(latest.node);
         }
     }
@@ -151,9 +154,9 @@ final class Call {
         } else if (open.isEmpty()) {
             sendOrWait();
         } else if (isWatched && failures == 0) {
-            watch(open.get(0).node);
+            watch(open.oldest().node);
         } else if (request.isRepeatable() && finalRefusal == null) {
-            considerCopy(isLed);
+            copying.consider(isLed || failures > 0);
         } else {
             wakeIn(remainingMs());
         }
@@ -164,7 +167,7 @@ final class Call {
         Node best = isStriped && stripe != null ? stripe : predecessor() == null ? null : route.best(node -> false);
         if (best != null
                 && !mayGoTo(best)
-                && !Objects.requireNonNull(predecessor()).raceAt(best)) {
+                && !Objects.requireNonNull(predecessor()).copying.raceAt(best)) {
             awaitsPredecessor = true;
             wakeIn(remainingMs());
             // The predecessor may need it.
@@ -176,19 +179,20 @@ final class Call {
         }
     }
 
-    private @Nullable Call predecessor() {
+    @Nullable
+    Call predecessor() {
         return link == null ? null : link.before();
     }
 
-    private boolean mayGoTo(Node node) {
+    boolean mayGoTo(Node node) {
         Call before = predecessor();
         Attempt lead = before == null ? null : leadTo(node, before);
         return before == null || (lead != null && lead != falseLead);
     }
 
     private @Nullable Attempt leadTo(Node node, Call before) {
-        Attempt there = before.attemptAt(node);
-        return there == null && isStriped && !before.open.isEmpty() ? before.open.get(before.open.size() - 1) : there;
+        Attempt there = before.open.at(node);
+        return there == null && isStriped && !before.open.isEmpty() ? before.open.newest() : there;
     }
 
     /** Each of the followers of a request that is not getting in would be stored in vain. */
@@ -218,24 +222,14 @@ final class Call {
         }
     }
 
-    private void sendTo(Node node) {
+    void sendTo(Node node) {
         Call before = predecessor();
         Attempt attempt = before == null
-                ? new Attempt(node, request, null)
-                : new Attempt(node, request.after(before.request), leadTo(node, before));
+                ? new Attempt(this, node, request.by(habits()), null)
+                : new Attempt(this, node, request.after(before.request).by(habits()), leadTo(node, before));
         open.add(attempt);
         attempt.start(dispatcher, ATTEMPT_TIMEOUT_MS + 10 * allowanceMs);
-        // A copy may have gone to a node that failed with the first.
-        attempt.hedgeAtMs = attempt.sentAtMs
-                + dispatcher.hedging().delayMs()
-                        / (open.size() > 1
-                                        && node.silentForMs()
-                                                > dispatcher.hedging().delayMs() / 2
-                                ? 2
-                                : 1)
-                + allowanceMs;
-        long waitMs = attempt.hedgeAtMs - attempt.sentAtMs;
-        wakeIn(races ? Math.min(waitMs, doubtMs()) : waitMs);
+        wakeIn(copying.onSent(attempt));
         if (link != null) {
             link.wakeNext();
         }
@@ -251,132 +245,42 @@ final class Call {
         });
     }
 
-    private long doubtMs() {
-        return dispatcher.hedging().doubtMs() + allowanceMs / ALLOWANCES_IN_A_RACE;
+    /** Also for an attempt that has lost. */
+    void onServed(Attempt attempt, Bytes replyBody) {
+        Node node = attempt.node;
+        node.onServed();
+        if (request.number() != null) {
+            attempt.tell(dispatcher.witness(), replyBody);
+            route.onServedBy(node, attempt.secondNode());
+            node.service().onServed(attempt.sentAtMs, Dispatcher.nowMs());
+        }
+        if (reply.isDone()) {
+            return;
+        }
+        String next = attempt.nextNode();
+        if (next != null && policy.spreads()) {
+            route.follow(next, stripe);
+        }
+        copying.onWon(attempt);
+        cancelTimer();
+        reply.complete(replyBody);
+        route.turns().onServed();
+        leave();
     }
 
-    /** A race goes round a node that stands still, early and within a budget. A hedge goes round one that has failed, or lost the request.
-     *
-     * @param isLed its predecessor has gone ahead */
-    private void considerCopy(boolean isLed) {
-        Attempt latest = open.get(open.size() - 1);
-        if (races && open.stream().allMatch(attempt -> attempt.node.stalls().isStandingStill())) {
-            Node rival = route.rival(node -> attemptAt(node) != null);
-            if (rival != null && raceAt(rival)) {
-                return;
-            }
-        } else if (races) {
-            open.forEach(attempt -> dispatcher.lookForStall(attempt.node));
-        }
-        long leftMs = latest.hedgeAtMs - Dispatcher.nowMs();
-        if (leftMs <= 0 || isLed || failures > 0) {
-            considerHedge();
+    void onNoReply(String reason, boolean mayHaveArrived) {
+        lastProblem = reason;
+        isStriped = false;
+        mayBeApplied |= mayHaveArrived;
+        if (open.isEmpty() && route.leadsNowhere(tried)) {
+            giveUp("no node could be reached: " + reason);
         } else {
-            wakeIn(races ? Math.min(LOOK_GAP_MS, leftMs) : leftMs);
+            wakeIn(Dispatcher.backoffMs(failures++));
         }
-    }
-
-    /** Sends copies of this request and of those that it follows, in order, unless the node has them. It sends all or none. */
-    private boolean raceAt(Node rival) {
-        Deque<Call> lacking = new ArrayDeque<>();
-        long bytes = 0;
-        for (Call call = this;
-                call != null && call.attemptAt(rival) == null;
-                call = call.isStriped ? null : call.predecessor()) {
-            if (!call.mayBeCopied() || lacking.size() == MOST_RACED_TOGETHER) {
-                return false;
-            }
-            lacking.addFirst(call);
-            bytes += call.request.body().length();
-        }
-        if (lacking.isEmpty()
-                || !lacking.getFirst().mayGoTo(rival)
-                || rival.health() != Node.Health.WELL
-                || rival.backlogMs() > RaceBudget.MOST_BACKLOG_OF_A_REFUGE_MS
-                || !((route.isMovingTo(rival) && bytes <= MOST_BYTES_OF_A_FREE_MOVE)
-                        || dispatcher.raceBudget().tryToSpend(lacking.size(), bytes))) {
-            return false;
-        }
-        lacking.forEach(call -> call.awaitsPredecessor = false);
-        lacking.forEach(call -> call.sendTo(rival));
-        return true;
-    }
-
-    /** One that has been refused is for its node to take when it can. */
-    private boolean mayBeCopied() {
-        return !open.isEmpty()
-                && open.size() < MOST_AT_ONCE
-                && failures == 0
-                && finalRefusal == null
-                && !reply.isDone();
-    }
-
-    /**
-     * A copy is free when it stands in for silent nodes, since it then adds nothing to the cluster's load. Copies among nodes that all
-     * wait for a leader would only slow its successor's start.
-     */
-    private void considerHedge() {
-        int atLiveNodes = 0;
-        for (Attempt attempt : open) {
-            if (attempt.node.silentForMs() > dispatcher.hedging().delayMs() / 2 && !attempt.node.waitsOnOthers()) {
-                attempt.node.onOverdue();
-                dispatcher.probeIfDue(attempt.node);
-            }
-            atLiveNodes += attempt.node.health() == Node.Health.SILENT ? 0 : 1;
-        }
-        boolean allSilent = atLiveNodes == 0;
-        // A request that still waits for a connection is held up by this client, and a copy would only add to that.
-        boolean mayHelp = allSilent || open.get(open.size() - 1).isSent();
-        Node other = mayHelp && atLiveNodes < MOST_AT_ONCE ? nodeForCopy() : null;
-        awaitsPredecessor = other != null && !mayGoTo(other);
-        if (other != null
-                && mayGoTo(other)
-                && other.health() != Node.Health.SILENT
-                && !route.isSpared(other)
-                && (allSilent || (!other.waitsOnOthers() && mayCopyTo(other)))) {
-            sendTo(other);
-        } else {
-            // Checks thin out with age, or their cost alone could keep a backlog from clearing.
-            long nowMs = Dispatcher.nowMs();
-            long gapMs = Math.max(LEAST_RECHECK_MS, (nowMs - open.get(0).sentAtMs) / 4);
-            open.get(open.size() - 1).hedgeAtMs = nowMs + gapMs;
-            wakeIn(races && gapMs == LEAST_RECHECK_MS ? LOOK_GAP_MS : gapMs);
-        }
-    }
-
-    /** A follower goes where its predecessor's copy went. */
-    private @Nullable Node nodeForCopy() {
-        Call before = predecessor();
-        Node ahead = before == null || before.open.isEmpty() ? null : before.open.get(before.open.size() - 1).node;
-        return ahead != null && ahead.health() == Node.Health.WELL && attemptAt(ahead) == null
-                ? ahead
-                : route.bestSince(open.get(0).sentAtMs, node -> attemptAt(node) != null);
-    }
-
-    private boolean mayCopyTo(Node other) {
-        Attempt latest = open.get(open.size() - 1);
-        return dispatcher
-                .hedging()
-                .mayCopy(
-                        latest.sentAtMs + allowanceMs,
-                        request.body().length(),
-                        latest.node.service(),
-                        other.service(),
-                        Dispatcher.nowMs());
-    }
-
-    /** The newest, if there are several. */
-    private @Nullable Attempt attemptAt(Node node) {
-        for (int at = open.size() - 1; at >= 0; at--) {
-            if (open.get(at).node == node) {
-                return open.get(at);
-            }
-        }
-        return null;
     }
 
     /** @param lead the predecessor's attempt that the refused one followed */
-    private void onRefused(Attempt attempt, Refusal refusal, @Nullable Attempt lead) {
+    void onRefused(Attempt attempt, Refusal refusal, @Nullable Attempt lead) {
         Node node = attempt.node;
         lastProblem = node.url() + ": " + refusal.error().getMessage();
         stopStriping();
@@ -387,8 +291,8 @@ final class Call {
             mayBeApplied |= refusal.error().leavesDoubt();
             onTimer();
         } else if (lead != null && refusal.error().code() == ErrorCode.OUT_OF_ORDER) {
-            falseLead = attempt.isOutOfOrder ? falseLead : lead;
-            attempt.isOutOfOrder = true;
+            falseLead = attempt.isOutOfOrder() ? falseLead : lead;
+            attempt.noteOutOfOrder();
             onTimer();
         } else if (refusal.isBackpressure()) {
             onBackpressure(attempt, refusal.error());
@@ -434,9 +338,12 @@ final class Call {
      */
     private void abandonFollowersOf(Attempt refused, MillraceException refusal) {
         Call next = link == null ? null : link.next();
-        if (next != null && !next.mayBeApplied && next.open.size() == 1 && next.open.get(0).lead == refused) {
+        if (next != null
+                && !next.mayBeApplied
+                && next.open.count() == 1
+                && next.open.oldest().follows(refused)) {
             next.finalRefusal = refusal;
-            next.abandonFollowersOf(next.open.get(0), refusal);
+            next.abandonFollowersOf(next.open.oldest(), refusal);
             Objects.requireNonNull(next.link).leave();
             next.link = null;
         }
@@ -458,7 +365,7 @@ final class Call {
         return policy.timeoutMs() - (Dispatcher.nowMs() - startedAtMs);
     }
 
-    private void wakeIn(long delayMs) {
+    void wakeIn(long delayMs) {
         cancelTimer();
         timer = dispatcher.schedule(Math.min(delayMs, remainingMs()), this::onTimer);
     }
@@ -485,115 +392,6 @@ final class Call {
         endTurn();
         if (link != null) {
             link.leave();
-        }
-    }
-
-    /** One that loses the race is left a moment to finish, which saves its connection and shows when its node is back. */
-    private final class Attempt extends Exchange {
-        private final long sentAtMs = Dispatcher.nowMs();
-
-        /** The predecessor's attempt that it follows. It is let go at the end, or each attempt would keep all the earlier bodies. */
-        private @Nullable Attempt lead;
-
-        private long hedgeAtMs;
-
-        /** It is then sent even if another node has answered, or this one would hold its follower back to wait for it. */
-        private boolean isFollowed;
-
-        /** It was refused for that, or follows one that was. */
-        private boolean isOutOfOrder;
-
-        Attempt(Node node, Request sent, @Nullable Attempt lead) {
-            super(node, sent.by(habits()));
-            this.lead = lead;
-            if (lead != null && lead.node == node) {
-                lead.isFollowed = true;
-            }
-        }
-
-        @Override
-        public boolean stillWaiting() {
-            return super.stillWaiting() && (isFollowed || !reply.isDone());
-        }
-
-        @Override
-        public @Nullable Connection shared() {
-            return lead == null || lead.node != node ? null : lead.roomBehind();
-        }
-
-        @Override
-        void onReply(int httpStatus, Bytes replyBody) {
-            Attempt followed = lead;
-            close();
-            if (httpStatus == 200) {
-                onServed(replyBody);
-            } else if (!reply.isDone()) {
-                onRefused(this, Refusal.of(node, httpStatus, replyBody), followed);
-            }
-        }
-
-        private void close() {
-            open.remove(this);
-            lead = null;
-        }
-
-        /** After a stall of the whole cluster all copies are answered together, and which is first means nothing. */
-        private void blameIfStillOpen() {
-            if (open.contains(this)) {
-                node.onFailedToServe();
-            }
-        }
-
-        private void onServed(Bytes replyBody) {
-            node.onServed();
-            if (request.number() != null) {
-                tell(dispatcher.witness(), replyBody);
-                route.onServedBy(node, secondNode());
-                node.service().onServed(sentAtMs, Dispatcher.nowMs());
-            }
-            if (reply.isDone()) {
-                return;
-            }
-            long tookMs = Math.max(0, Dispatcher.nowMs() - sentAtMs - allowanceMs);
-            dispatcher.hedging().onReply(tookMs, request.body().length());
-            dispatcher.raceBudget().onServed(request.body().length(), node.backlogMs());
-            String next = nextNode();
-            if (next != null && policy.spreads()) {
-                route.follow(next, stripe);
-            }
-            for (Attempt overtaken : open) {
-                overtaken.giveUpIn(dispatcher, LOSER_TIMEOUT_MS + 10 * allowanceMs);
-                if (overtaken.sentAtMs < sentAtMs) {
-                    overtaken.node.onOvertaken();
-                    if (overtaken.node.health() == Node.Health.SILENT
-                            && overtaken.node.silentForMs()
-                                    > dispatcher.hedging().delayMs()) {
-                        dispatcher.hedging().onNodeLost(Dispatcher.nowMs());
-                    }
-                    dispatcher.later(dispatcher.hedging().delayMs(), overtaken::blameIfStillOpen);
-                }
-            }
-            cancelTimer();
-            reply.complete(replyBody);
-            route.turns().onServed();
-            leave();
-        }
-
-        @Override
-        void onNoReply(String reason, boolean mayHaveArrived) {
-            close();
-            if (reply.isDone()) {
-                return;
-            }
-            node.onSilent();
-            lastProblem = reason;
-            isStriped = false;
-            mayBeApplied |= mayHaveArrived;
-            if (open.isEmpty() && route.leadsNowhere(tried)) {
-                giveUp("no node could be reached: " + reason);
-            } else {
-                wakeIn(Dispatcher.backoffMs(failures++));
-            }
         }
     }
 }

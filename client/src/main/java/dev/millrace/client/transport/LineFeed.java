@@ -65,7 +65,7 @@ public final class LineFeed {
     private final int checksOfSilence;
     private final CompletableFuture<Void> done;
     private final Set<Node> tried = new HashSet<>();
-    private @Nullable Attempt current;
+    private @Nullable Reply current;
     private @Nullable SecondFeed second;
     private int failures;
     private long checksInAll;
@@ -130,7 +130,7 @@ public final class LineFeed {
     private void connect() {
         guarded(() -> {
             Request request = reader.nextRequest();
-            Attempt attempt = new Attempt(route.next(tried));
+            Reply attempt = new Reply(route.next(tried));
             current = attempt;
             attempt.connection.send(request, attempt);
         });
@@ -180,28 +180,16 @@ public final class LineFeed {
         }
     }
 
-    private final class Attempt implements Connection.Receiver {
-        private final Node node;
-        private final Connection connection;
-        private final LineBuffer buffer = new LineBuffer();
-        private int status;
+    private final class Reply extends FeedAttempt {
         private boolean welcomesSecond;
         private boolean begun;
-        private boolean ended;
         private int checks;
         private int silentChecks;
         private int checksSinceHeartbeat;
         private int checksWithoutNews;
 
-        Attempt(Node node) {
-            this.node = node;
-            connection = route.dispatcher().poolFor(node).take();
-        }
-
-        void abandon() {
-            if (!ended) {
-                connection.close();
-            }
+        Reply(Node node) {
+            super(route, node);
         }
 
         void check() {
@@ -236,7 +224,7 @@ public final class LineFeed {
 
         @Override
         public void onHead(HttpResponse head) {
-            status = head.status().code();
+            super.onHead(head);
             welcomesSecond = head.headers().contains(SecondFeeds.WELCOME_HEADER, SecondFeeds.WELCOME, true);
         }
 
@@ -247,37 +235,30 @@ public final class LineFeed {
             silentChecks = 0;
             guarded(() -> {
                 buffer.append(content);
-                if (status == 200) {
-                    readLines();
+                if (isServed()) {
+                    passLines(this::read);
                 }
             });
         }
 
-        private void readLines() {
-            Bytes lines = buffer.wholeLines();
-            try {
-                // Part of a long line is news too: it may take seconds to arrive.
-                if (lines.length() == 0 || reader.onLines(lines)) {
-                    checksWithoutNews = 0;
-                    failures = 0;
-                    tried.retainAll(Set.of(node));
-                }
-                // In mid-line the heartbeat is behind a backlog, which over a long link comes in bursts.
-                if (lines.length() < buffer.contents().length() || (lines.length() > 0 && reader.hadHeartbeat())) {
-                    checksSinceHeartbeat = 0;
-                }
-            } catch (IOException e) {
-                throw Json.malformed(String.valueOf(e.getMessage()));
+        private void read(Bytes lines) throws IOException {
+            // Part of a long line is news too: it may take seconds to arrive.
+            if (lines.length() == 0 || reader.onLines(lines)) {
+                checksWithoutNews = 0;
+                failures = 0;
+                tried.retainAll(Set.of(node));
             }
-            buffer.dropWholeLines();
+            // In mid-line the heartbeat is behind a backlog, which over a long link comes in bursts.
+            if (lines.length() < buffer.contents().length() || (lines.length() > 0 && reader.hadHeartbeat())) {
+                checksSinceHeartbeat = 0;
+            }
         }
 
         @Override
-        public void onEnd() {
-            ended = true;
+        void onEnded() {
             guarded(() -> {
-                if (status != 200) {
-                    onRefused(Refusal.of(node, status, buffer.contents()));
+                if (!isServed()) {
+                    onRefused(refusal());
                 } else if (reader.onEnd()) {
                     done.complete(null);
                 } else {

@@ -36,7 +36,7 @@ public final class Route {
     /** It has moved, and its home has yet to serve a request. */
     private boolean isHomeNew;
 
-    /** The one that a home has named for races and surges. */
+    /** Where it moves if it surges. Its home named it, and it was made the refuge too, but a refuge may be any node that happened to serve. */
     private @Nullable Node second;
 
     private int usualBytes;
@@ -202,12 +202,17 @@ public final class Route {
         return isHomeNew && node == home;
     }
 
+    /** For each request that may move. From the first on, only replies choose the home. */
+    void beforeRequest(int bytes) {
+        hasSent = true;
+        leaveIfSurging(bytes);
+    }
+
     /**
      * A key's producers share a home, and turn heavy together. Were they to wait for its replies to send them apart, it would get all that they
      * send meanwhile.
      */
-    void leaveIfSurging(int bytes) {
-        hasSent = true;
+    private void leaveIfSurging(int bytes) {
         boolean surges = bytes >= LEAST_SURGE_BYTES && bytes >= SURGE * usualBytes;
         usualBytes = surges ? bytes : usualBytes + (bytes - usualBytes) / REQUESTS_REMEMBERED;
         if (surges && second != null && isSteady(second)) {

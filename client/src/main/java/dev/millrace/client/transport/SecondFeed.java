@@ -2,7 +2,6 @@ package dev.millrace.client.transport;
 
 import dev.millrace.records.wire.Bytes;
 import io.netty.buffer.ByteBuf;
-import io.netty.handler.codec.http.HttpResponse;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.Set;
@@ -36,7 +35,7 @@ public final class SecondFeed {
     private final Route route;
     private final Reader reader;
     private final Executor guard;
-    private @Nullable Attempt current;
+    private @Nullable Reply current;
     private final Set<Node> tried = new HashSet<>();
     private long restMs = SHORTEST_REST_MS;
     private long restsUntilMs = Long.MIN_VALUE;
@@ -64,15 +63,13 @@ public final class SecondFeed {
     void hangUp() {
         if (current != null) {
             long nowMs = Dispatcher.nowMs();
-            if (!current.isRefused || tried.size() >= MOST_ASKED_IN_A_ROW) {
+            if (!current.isRefused() || tried.size() >= MOST_ASKED_IN_A_ROW) {
                 boolean lasted = nowMs - current.begunAtMs > LASTING_MS;
                 restMs = lasted ? SHORTEST_REST_MS : Math.min(LONGEST_REST_MS, 2 * restMs);
                 restsUntilMs = nowMs + ThreadLocalRandom.current().nextLong(restMs / 2, restMs);
                 tried.retainAll(Set.of(current.node));
             }
-            if (!current.ended) {
-                current.connection.close();
-            }
+            current.abandon();
             current = null;
         }
     }
@@ -86,55 +83,36 @@ public final class SecondFeed {
             return;
         }
         tried.add(node);
-        Attempt attempt = new Attempt(node);
+        Reply attempt = new Reply(node);
         current = attempt;
         attempt.connection.send(request, attempt);
     }
 
-    private final class Attempt implements Connection.Receiver {
-        private final Node node;
-        private final Connection connection;
-        private final LineBuffer buffer = new LineBuffer();
+    private final class Reply extends FeedAttempt {
         private final long begunAtMs = Dispatcher.nowMs();
         private long heardAtMs = begunAtMs;
-        private boolean isServed;
-        private boolean isRefused;
-        private boolean ended;
 
-        Attempt(Node node) {
-            this.node = node;
-            connection = route.dispatcher().poolFor(node).take();
-        }
-
-        @Override
-        public void onHead(HttpResponse head) {
-            isServed = head.status().code() == 200;
-            isRefused = !isServed;
+        Reply(Node node) {
+            super(route, node);
         }
 
         @Override
         public void onContent(ByteBuf content) {
             heardAtMs = Dispatcher.nowMs();
-            if (isServed) {
+            if (isServed()) {
                 buffer.append(content);
-                guard.execute(this::readLines);
+                guard.execute(() -> passLines(this::read));
             }
         }
 
-        private void readLines() {
-            try {
-                if (!reader.onLines(buffer.wholeLines())) {
-                    hangUp();
-                }
-            } catch (IOException e) {
-                throw Json.malformed(String.valueOf(e.getMessage()));
+        private void read(Bytes lines) throws IOException {
+            if (!reader.onLines(lines)) {
+                hangUp();
             }
-            buffer.dropWholeLines();
         }
 
         @Override
-        public void onEnd() {
-            ended = true;
+        void onEnded() {
             giveUp();
         }
 

@@ -1,5 +1,6 @@
 package dev.millrace.client.transport;
 
+import dev.millrace.records.FadingSum;
 import dev.millrace.records.Pipelining;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,8 +29,8 @@ final class Stripes {
 
     private final int mostHomes;
     private final List<Node> further = new ArrayList<>();
-    private double recentBytes;
-    private double peakBytes;
+    private final FadingSum recentBytes = new FadingSum(WEIGHED_OVER_MS);
+    private final FadingSum peakBytes = new FadingSum(PEAK_MEMORY_MS);
     private long weighedAtMs;
     private long restsUntilMs = Long.MIN_VALUE;
     private int turn;
@@ -43,16 +44,15 @@ final class Stripes {
         if (bytes < Pipelining.LEAST_STRIPED_BYTES || mostHomes < 2) {
             return false;
         }
-        double gapMs = (double) Math.max(0, nowMs - weighedAtMs);
         weighedAtMs = nowMs;
-        recentBytes = recentBytes * Math.exp(-gapMs / WEIGHED_OVER_MS) + bytes;
         // One request alone, however large, has nothing to be dealt beside.
-        peakBytes = Math.max(recentBytes - bytes, peakBytes * Math.exp(-gapMs / PEAK_MEMORY_MS));
+        peakBytes.raiseTo(recentBytes.at(nowMs), nowMs);
+        recentBytes.add(bytes, nowMs);
         return nowMs >= restsUntilMs && homeCount() > 1;
     }
 
     private int homeCount() {
-        return (int) Math.min(mostHomes, 1 + peakBytes / (double) BYTES_FOR_A_HOME);
+        return (int) Math.min(mostHomes, 1 + peakBytes.at(weighedAtMs) / (double) BYTES_FOR_A_HOME);
     }
 
     /**

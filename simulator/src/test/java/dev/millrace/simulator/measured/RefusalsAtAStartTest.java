@@ -67,6 +67,7 @@ final class RefusalsAtAStartTest {
 
     private static CompletableFuture<Ack> send(Host host, long stamp) {
         Bytes row = Bytes.of(("{\"ts\":" + stamp + ",\"kw\":1}").getBytes(StandardCharsets.UTF_8));
-        return Objects.requireNonNull(host.node()).ingest("s", RecordFormat.NDJSON, row, new ProducerNumber("meter", 0));
+        return Objects.requireNonNull(host.node())
+                .ingest("s", RecordFormat.NDJSON, row, new ProducerNumber("meter", 0));
     }
 }

@@ -1,7 +1,7 @@
 package dev.millrace.cluster.fold;
 
 import dev.millrace.cluster.runtime.Clock;
-import dev.millrace.cluster.runtime.FadingSum;
+import dev.millrace.records.FadingSum;
 import java.util.function.BooleanSupplier;
 
 /**

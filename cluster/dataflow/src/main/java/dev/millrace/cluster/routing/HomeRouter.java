@@ -36,7 +36,7 @@ public final class HomeRouter implements Router {
 
     @Override
     public @Nullable Motive motiveToSendAway(Job job) {
-        boolean isSlow = job.canMove() && spill.choose(job) != null;
+        boolean isSlow = job.canMove() && spill.isWorthAMove(job);
         if (search.isResting()) {
             return null;
         }

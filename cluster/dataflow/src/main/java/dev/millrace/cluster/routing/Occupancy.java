@@ -1,7 +1,7 @@
 package dev.millrace.cluster.routing;
 
 import dev.millrace.cluster.runtime.Clock;
-import dev.millrace.cluster.runtime.FadingSum;
+import dev.millrace.records.FadingSum;
 
 /**
  * How much of this node's CPU its producers take. A queue forms only once the cores are full, and by then passing a small request on

@@ -1,10 +1,10 @@
 package dev.millrace.cluster.routing;
 
 import dev.millrace.cluster.runtime.Environment;
-import dev.millrace.cluster.runtime.FadingSum;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.view.Topology;
+import dev.millrace.records.FadingSum;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.encoding.ConstantColumns;
 import dev.millrace.records.encoding.KeyPrefixes;

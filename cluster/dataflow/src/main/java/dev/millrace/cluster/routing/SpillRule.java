@@ -65,19 +65,28 @@ final class SpillRule {
     /** See {@link Router#choose}. */
     @Nullable
     Member choose(Job job) {
+        return isSlow(job) ? quickerChild(job) : null;
+    }
+
+    /** For a producer that would be told to leave, which a hiccup is not worth. A quicker child shows that not all nodes are as busy. */
+    boolean isWorthAMove(Job job) {
+        return isSlow(job)
+                && hasLasted(job.blame() * known.spareCpuShare(), LASTING_MS - MOVE_TAKES_MS)
+                && quickerChild(job) != null;
+    }
+
+    /** It also notes how long the delay has lasted. */
+    private boolean isSlow(Job job) {
         if (job.ownDelayMs() <= QUICK_MS) {
             slowSinceMs = Long.MAX_VALUE;
-            return null;
+            return false;
         }
         // A delay is seen only once it has lasted that long.
         slowSinceMs = Math.min(slowSinceMs, known.nowMs() - (long) job.ownDelayMs());
-        if (job.isSlight() || job.ownDelayMs() <= STUCK_MS - job.blame() * (STUCK_MS - QUICK_MS)) {
-            return null;
-        }
-        // A move is not worth making for a hiccup.
-        if (job.canMove() && !hasLasted(job.blame() * known.spareCpuShare(), LASTING_MS - MOVE_TAKES_MS)) {
-            return null;
-        }
+        return !job.isSlight() && job.ownDelayMs() > STUCK_MS - job.blame() * (STUCK_MS - QUICK_MS);
+    }
+
+    private @Nullable Member quickerChild(Job job) {
         Member best = null;
         double bestMs = Double.POSITIVE_INFINITY;
         for (Member child : known.placeIn(job.tag()).children()) {

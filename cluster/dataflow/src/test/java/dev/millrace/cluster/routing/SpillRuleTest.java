@@ -102,23 +102,23 @@ class SpillRuleTest {
     }
 
     @Test
-    void aProducerThatCanMoveIsNotSpilledForAHiccup() {
+    void aProducerThatCanMoveIsNotMovedForAHiccup() {
         SpillRule router = routerOf(first);
         Router.Job stuck = new Router.Job(TAG, 0, 100, 0, false, true);
-        assertThat(router.choose(stuck)).isNull();
+        assertThat(router.isWorthAMove(stuck)).isFalse();
 
         nowMs += SpillRule.LASTING_MS;
-        assertThat(router.choose(stuck)).isIn(children);
+        assertThat(router.isWorthAMove(stuck)).isTrue();
         assertThat(router.keepsTaker(stuck, 1)).isTrue();
     }
 
     @Test
     void norForABusyMomentOnceTheCoresAreFull() {
         Router.Job busy = new Router.Job(TAG, 0, 100, 1, false, true);
-        assertThat(routerOf(first).choose(busy)).isIn(children);
+        assertThat(routerOf(first).isWorthAMove(busy)).isTrue();
 
         spareCpuShare = 0;
-        assertThat(routerOf(first).choose(busy)).isNull();
+        assertThat(routerOf(first).isWorthAMove(busy)).isFalse();
     }
 
     private SpillRule routerOf(Member self) {

@@ -1,7 +1,6 @@
 package dev.millrace.cluster.results;
 
 import dev.millrace.cluster.runtime.Environment;
-import dev.millrace.cluster.runtime.FadingSum;
 import dev.millrace.cluster.runtime.Listening;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.Messenger;
@@ -10,6 +9,7 @@ import dev.millrace.cluster.runtime.Urgent;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.ShardId;
+import dev.millrace.records.FadingSum;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;

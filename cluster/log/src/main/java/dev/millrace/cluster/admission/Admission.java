@@ -1,13 +1,13 @@
 package dev.millrace.cluster.admission;
 
 import dev.millrace.cluster.runtime.Clock;
-import dev.millrace.cluster.runtime.FadingSum;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Tick;
 import dev.millrace.cluster.view.TickBatch;
 import dev.millrace.records.ErrorCode;
+import dev.millrace.records.FadingSum;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Priority;
 import java.util.List;

@@ -2,10 +2,10 @@ package dev.millrace.cluster.log;
 
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Environment;
-import dev.millrace.cluster.runtime.FadingSum;
 import dev.millrace.cluster.runtime.StageDelay;
 import dev.millrace.cluster.runtime.Work;
 import dev.millrace.cluster.runtime.WorkQueue;
+import dev.millrace.records.FadingSum;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;

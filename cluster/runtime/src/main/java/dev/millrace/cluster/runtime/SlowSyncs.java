@@ -1,5 +1,7 @@
 package dev.millrace.cluster.runtime;
 
+import dev.millrace.records.FadingSum;
+
 /**
  * What this node's time-outs add while its syncs are slow. Disks often slow down together, since they share their storage, and a time-out
  * that was meant for a dead peer would then refuse work that is only late. Used only on the loop.

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.runtime;
 
+import dev.millrace.records.FadingSum;
 import java.util.ArrayDeque;
 import java.util.Deque;
 

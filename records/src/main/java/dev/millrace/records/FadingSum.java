@@ -1,4 +1,4 @@
-package dev.millrace.cluster.runtime;
+package dev.millrace.records;
 
 /** A sum that forgets old additions smoothly. Divided by its memory, it is their recent rate. */
 public final class FadingSum {
