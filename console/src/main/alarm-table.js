@@ -34,7 +34,7 @@ export function drawAlarms(parent, alarms, wanted, { brief, note, own }) {
   const columns = brief
     ? COLUMNS
     : [...COLUMNS, { title: "Since", number: true }, { title: "Report" }, { title: "Handling" }];
-  const rows = entries.map((entry) => cellsOf(entry, alarms.typesOf(entry.alarm)).slice(0, columns.length));
+  const rows = entries.map((entry) => cellsOf(entry, alarms).slice(0, columns.length));
   const behind = alarms.roster.catchingUp.filter((name) => !own || name === own);
   const nothing = behind.length > 0 ? "No other alarm has raised a key." : "Nothing is raised.";
   const noneBecause = !alarms.isKnown || alarms.doubt || behind.includes(own) ? "Not known yet." : nothing;
@@ -98,8 +98,9 @@ function shortfalls(notices) {
   ];
 }
 
-function cellsOf(entry, types) {
+function cellsOf(entry, alarms) {
   const { alarm, row, gap } = entry;
+  const types = alarms.typesOf(alarm);
   const { keys, report } = partsOf(row);
   return [
     [html("span", { class: "bad", "aria-hidden": "true" }, "▲ "), queryLink(alarm)],
@@ -107,7 +108,7 @@ function cellsOf(entry, types) {
     when(row.at),
     when(row.since),
     pairs(report, types),
-    actionsFor(entry, Date.now()),
+    actionsFor(entry, alarms.raised.now()),
   ];
 }
 

@@ -6,9 +6,13 @@ import { counted, whole } from "./format.js";
 import { Pager } from "./pager.js";
 import { MOST_KEPT } from "./raised.js";
 import { currentRoute, queryLink, setParameters } from "./routes.js";
+import { wordsOf } from "./typed-keys.js";
 
 const KEYS_IN_PAGE = 100;
 const ALARMS_IN_PAGE = 24;
+
+/** Each is a parameter of the address, and the end of its field's id. */
+const FIELDS = ["search", "filter"];
 
 export class AlarmsPage {
   #alarms;
@@ -17,23 +21,24 @@ export class AlarmsPage {
 
   constructor(alarms) {
     this.#alarms = alarms;
-    for (const name of ["search", "filter"]) {
-      const field = byId(`alarm-${name}`);
-      field.value = currentRoute().parameters.get(name) ?? "";
-      field.addEventListener("input", () => {
-        setParameters({ [name]: field.value ? [field.value] : [] });
+    for (const name of FIELDS) {
+      byId(`alarm-${name}`).addEventListener("input", ({ target }) => {
+        setParameters({ [name]: target.value ? [target.value] : [] });
         this.#keys.rewind();
         this.draw();
       });
     }
+    addEventListener("hashchange", () => this.#followAddress());
+    this.#followAddress();
+  }
+
+  #followAddress() {
+    FIELDS.forEach((name) => (byId(`alarm-${name}`).value = currentRoute().parameters.get(name) ?? ""));
+    this.#keys.rewind();
   }
 
   draw() {
-    const typed = byId("alarm-search")
-      .value.toLowerCase()
-      .replaceAll(/\s*=\s*/g, "=")
-      .replaceAll(/=(['"])(.*?)\1(?!\S)/g, "=$2");
-    const words = [...typed.split(/\s+/), byId("alarm-filter").value].filter(Boolean);
+    const words = [...wordsOf(byId("alarm-search").value), byId("alarm-filter").value].filter(Boolean);
     this.#alarms.seek(words);
     const { raised } = this.#alarms;
     const counts = [...raised.counts].sort(([, one], [, other]) => other - one);

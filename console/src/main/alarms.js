@@ -168,7 +168,11 @@ export class Alarms {
   }
 
   #newReading(earlier) {
-    return new Raised((alarm) => this.typesOf(alarm), earlier);
+    return new Raised(
+      () => this.#cluster.now,
+      (alarm) => this.typesOf(alarm),
+      earlier,
+    );
   }
 
   #lacksShelves() {

@@ -13,10 +13,18 @@ const GAP = 16;
 const NEAR = 300;
 const NO_ANSWER = "The node did not answer, so these statements may or may not have been applied.";
 
+/** The text outlasts a reload, in this tab only. Storage has a quota, so a long text does not. */
+const STORED_AS = "millrace-statements";
+const LONGEST_KEPT = 500_000;
+
 let isRunning = false;
 
 export function setUpEditor() {
-  byId("statements").addEventListener("input", () => mark(null));
+  byId("statements").value = sessionStorage.getItem(STORED_AS) ?? "";
+  byId("statements").addEventListener("input", ({ target }) => {
+    keep(target.value);
+    mark(null);
+  });
   byId("statements").addEventListener("keydown", (event) => {
     if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) {
       event.preventDefault();
@@ -26,6 +34,8 @@ export function setUpEditor() {
   byId("run").addEventListener("click", run);
   mark(null);
 }
+
+const keep = (text) => sessionStorage.setItem(STORED_AS, text.length <= LONGEST_KEPT ? text : "");
 
 async function run() {
   if (isRunning) {

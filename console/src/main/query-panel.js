@@ -1,17 +1,19 @@
 // One query: its live results, and its definition.
 
-import { explain, sql } from "./api.js";
+import { explain } from "./api.js";
 import { define } from "./definition.js";
 import { byId, empty, html, render, table } from "./dom.js";
+import { DropDialog } from "./drop-dialog.js";
 import { instant } from "./format.js";
 import { LiveResults } from "./live-results.js";
 import { spanAndReason } from "./notices.js";
 import { Pager } from "./pager.js";
 import { RaisedCard } from "./raised-card.js";
-import { chooser, ResultControls } from "./result-controls.js";
+import { ResultControls } from "./result-controls.js";
 import { extentOf, idlenessOf, stateOf } from "./result-state.js";
 import { resultChart, resultTable } from "./result-views.js";
 import { sleep } from "./time.js";
+import { chooser } from "./typed-keys.js";
 
 const RETRY_MS = 2000;
 const ROWS_IN_PAGE = 200;
@@ -22,8 +24,7 @@ export class QueryPanel {
   #sinks;
   #controls = new ResultControls(() => this.draw());
   #rows = new Pager(byId("result-pages"), ROWS_IN_PAGE, () => this.draw());
-  /** The name as SQL must spell it, once that is known. */
-  #quoted = null;
+  #drop = new DropDialog();
   #request = new AbortController();
   #name = null;
   #definition = null;
@@ -42,8 +43,6 @@ export class QueryPanel {
     this.#sinks = sinks;
     this.#cluster = cluster;
     this.#raised = new RaisedCard(alarms);
-    byId("query-drop").addEventListener("click", () => byId("drop-dialog").showModal());
-    byId("drop-confirm").addEventListener("click", () => this.#drop());
     addEventListener("hashchange", () => this.#controls.followAddress());
     byId("result-hold").addEventListener("click", () => {
       this.#held = this.#held || !this.#live ? null : { ...this.#live, windows: [...this.#live.windows] };
@@ -60,14 +59,12 @@ export class QueryPanel {
     this.#live?.close();
     [this.#name, this.#live, this.#held, this.#failure, this.#idleness] = [name, null, null, null, null];
     [this.#definition, this.#opening] = [null, null];
-    byId("drop-dialog").close();
+    this.#drop.reset(name);
     byId("query").hidden = name === null;
     byId("no-query").hidden = name !== null;
-    byId("query-drop").hidden = true;
     this.#raised.show(null);
     this.#rows.rewind();
-    ["query-name", "drop-name"].forEach((id) => render(byId(id), name));
-    render(byId("drop-error"));
+    render(byId("query-name"), name);
     render(byId("definition"));
     render(byId("explanation"));
     if (name !== null) {
@@ -81,7 +78,7 @@ export class QueryPanel {
     }
     this.#follow();
     const results = this.#held ?? this.#live;
-    const [look, state] = stateOf(this.#live, this.#held, this.#failure ?? this.#idleness);
+    const [look, state] = stateOf(this.#live, this.#held, this.#failure ?? this.#idleness, this.#backfill());
     byId("result-state").className = look;
     render(byId("result-state"), state);
     render(
@@ -113,30 +110,17 @@ export class QueryPanel {
     }
   }
 
+  #backfill() {
+    return this.#cluster.overview?.backfills.find(({ query }) => query === this.#definition?.listedName);
+  }
+
   #wants() {
     const { key, only } = this.#controls.choices;
-    return chooser(key, this.#typeOf(key), only);
+    return chooser(this.#definition?.columns ?? [], key, only);
   }
 
   #typeOf(column) {
     return this.#definition?.columns.find(({ name }) => name === column)?.type;
-  }
-
-  async #drop() {
-    try {
-      await sql(`DROP QUERY ${this.#quoted}`);
-      render(byId("drop-error"));
-    } catch (error) {
-      render(byId("drop-error"), explain(error));
-    }
-  }
-
-  /** The question was about a definition that has since been changed. */
-  #withdrawDrop() {
-    if (byId("drop-dialog").open) {
-      byId("drop-dialog").close();
-      render(byId("drop-error"), "The query was changed meanwhile, so it was not dropped.");
-    }
   }
 
   #newestVersion() {
@@ -165,12 +149,11 @@ export class QueryPanel {
       this.#definition?.resultsAfter !== resultsAfter ||
       JSON.stringify(columns) !== JSON.stringify(this.#definition.columns)
     ) {
-      this.#withdrawDrop();
+      this.#drop.withdraw();
       this.#controls.offer(columns, keys, kind === "window");
     }
     this.#definition = definition;
-    this.#quoted = quoted;
-    byId("query-drop").hidden = false;
+    this.#drop.offer(quoted);
     this.#raised.show(kind === "alarm" ? listedName : null);
     this.#failure = null;
     this.#idleness = idlenessOf(definition);
@@ -192,7 +175,6 @@ export class QueryPanel {
     }
     const names = key === null ? [] : [...new Set([key, ...this.#definition.keys.map(({ name }) => name)])];
     const keys = names.map((name) => ({ name, type: this.#typeOf(name) }));
-    const { clientWidth: width, clientHeight: height } = byId("results");
-    return resultChart(results, { value, keys, width, height });
+    return resultChart(results, { value, keys, width: byId("results").clientWidth });
   }
 }

@@ -1,6 +1,7 @@
 // What is raised now. The counts are exact, but only some rows are kept, since an outage can raise millions.
 
 import { namesOf } from "./json.js";
+import { withoutListCommas } from "./typed-keys.js";
 import { identity, text } from "./values.js";
 
 export const MOST_KEPT = 10_000;
@@ -9,14 +10,14 @@ const HANDLING = ["_acknowledged_at", "_shelved_until"];
 
 /** Words that choose keys by how they have been handled. Each has a space, so none can be typed. */
 const FILTERS = new Map([
-  ["not handled", (entry) => !isShelved(entry) && !entry.row._acknowledged_at],
+  ["not handled", (entry, now) => !isShelved(entry, now) && !entry.row._acknowledged_at],
   ["is acknowledged", (entry) => Boolean(entry.row._acknowledged_at)],
   ["is shelved", isShelved],
-  ["not shelved", (entry) => !isShelved(entry)],
+  ["not shelved", (entry, now) => !isShelved(entry, now)],
 ]);
 
-function isShelved(entry) {
-  return entry.shelvedUntil > Date.now();
+function isShelved(entry, now) {
+  return entry.shelvedUntil > now;
 }
 
 /** An alarm's row has its keys, then `alarm`, `at` and `since`, and then what it reports. */
@@ -43,6 +44,8 @@ export class Raised {
   wants = () => false;
   /** Whether a new reading could tell more. A raise does not say whether its key is shelved, nor a clear whether it was counted. */
   isUnsure = false;
+  /** Gives the cluster's time. Shelves end by that, and not by this computer's. */
+  now;
   /** The alarms of which some rows have been let go, and those that have had no change since the reading. */
   #thinned = new Set();
   #unchanged = new Set();
@@ -54,10 +57,11 @@ export class Raised {
   #typesOf;
 
   /** A reading tells only of the shelves of raised keys, so it goes on with those that an earlier one knew. */
-  constructor(typesOf, earlier) {
+  constructor(now, typesOf, earlier) {
+    this.now = now;
     this.#typesOf = typesOf;
     this.#marked = earlier?.#marked ?? new Map();
-    this.#shelves = new Map([...(earlier?.#shelves ?? [])].filter(([, until]) => until > Date.now()));
+    this.#shelves = new Map([...(earlier?.#shelves ?? [])].filter(([, until]) => until > now()));
   }
 
   /** The alarms that may have missed a change, by this reading or an earlier one. */
@@ -156,14 +160,15 @@ export class Raised {
     const { alarm, row, sought } = entry;
     const shown = () =>
       partsOf(row).keys.map(([name, value]) => text(value, this.#typesOf(alarm).get(name)).toLowerCase());
-    const equations = () => partsOf(row).keys.map(([name, value]) => `${name}=${text(value)}`.toLowerCase());
+    const equations = () =>
+      partsOf(row).keys.map(([name, value]) => withoutListCommas(`${name}=${text(value)}`.toLowerCase()));
     const equatesFrom = (index) =>
       equations().some((each) => `${words.slice(index).join(" ")} `.startsWith(`${each} `));
     const has = (word, index) =>
       sought.includes(word) ||
       (word.includes("=") && equatesFrom(index)) ||
       (PART_OF_TIME.test(word) && shown().some((each) => each.includes(word)));
-    return words.every((word, index) => FILTERS.get(word)?.(entry) ?? has(word, index));
+    return words.every((word, index) => FILTERS.get(word)?.(entry, this.now()) ?? has(word, index));
   }
 
   #forget(alarm) {
@@ -179,8 +184,9 @@ export class Raised {
 
   /** Those that are shelved go last. */
   #newestFirst() {
+    const now = this.now();
     return [...this.#entries.values()].sort(
-      (one, other) => isShelved(one) - isShelved(other) || other.row.at - one.row.at,
+      (one, other) => isShelved(one, now) - isShelved(other, now) || other.row.at - one.row.at,
     );
   }
 }

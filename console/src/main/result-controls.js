@@ -2,7 +2,7 @@
 
 import { byId, html, render } from "./dom.js";
 import { currentRoute, setParameters } from "./routes.js";
-import { isNumeric, text } from "./values.js";
+import { isNumeric } from "./values.js";
 
 export const MOST_SERIES = 6;
 
@@ -11,21 +11,6 @@ const LISTS = ["view", "value", "key", "range"];
 
 const list = (name) => byId(`result-${name}`);
 const option = (value, title = value) => html("option", { value }, title);
-
-/** The value in what was typed, which may have spaces around it, or the column's name before it as a legend or a condition has. */
-function bareValue(key, typed) {
-  const trimmed = typed.trim();
-  const rest = trimmed.slice(key.length);
-  return trimmed.toLowerCase().startsWith(key.toLowerCase()) && /^[\s=]/.test(rest)
-    ? rest.replace(/^\s*=?\s*/, "")
-    : trimmed;
-}
-
-/** Tells whether a row has one of the chosen values. A text may also be exactly what was typed. */
-export function chooser(key, type, only) {
-  const values = new Set(only.flatMap((typed) => [typed, bareValue(key, typed)]));
-  return (row) => values.size === 0 || values.has(text(row[key], type));
-}
 
 export class ResultControls {
   #defaults = {};
@@ -39,8 +24,9 @@ export class ResultControls {
     }
     byId("result-only").addEventListener("change", ({ target }) => {
       const only = [...new Set([...this.choices.only, target.value])].slice(-MOST_SERIES);
-      if (target.value !== "") {
-        target.value = "";
+      const isBlank = target.value.trim() === "";
+      target.value = "";
+      if (!isBlank) {
         this.#choose({ only });
       }
     });
@@ -49,7 +35,7 @@ export class ResultControls {
     );
   }
 
-  /** `key` and `rangeMs` are null unless there is one. `only` has the values of the key that were chosen, as they are shown. */
+  /** `key` and `rangeMs` are null unless there is one. `only` has the keys that were chosen, as they were typed. */
   get choices() {
     const key = list("key").value || null;
     return {

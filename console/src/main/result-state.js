@@ -14,13 +14,19 @@ export function idlenessOf({ kind, resultsAfter, stopReason }) {
 }
 
 /** Gives a class and a sentence. `held` is a copy that the user holds still, and `trouble` is why there are no results. */
-export function stateOf(live, held, trouble) {
+export function stateOf(live, held, trouble, backfill) {
   const stop = live?.ending ?? trouble;
   if (stop) {
     return ["notice", stop];
   }
   if (held) {
     return ["warn", `HELD at ${instant(held.through)}. Newer results are not shown.`];
+  }
+  if (backfill) {
+    return [
+      "warn",
+      `BACKFILLING: ${backfill.percent}% done. It has read the records up to ${instant(backfill.through)}.`,
+    ];
   }
   if (live?.doubt) {
     return ["notice", `STALE: ${live.doubt}`];

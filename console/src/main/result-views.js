@@ -7,7 +7,7 @@ import { namesOf } from "./json.js";
 import { MOST_SERIES } from "./result-controls.js";
 import { cell, identity, isNumeric, text } from "./values.js";
 
-const LEGEND_HEIGHT = 42;
+const CHART_HEIGHT = 338;
 const MEANINGS = { partial: "the window began before the query did", gap: "its values may be too low or too high" };
 
 const marksOf = (window) => Object.keys(MEANINGS).filter((mark) => window[mark]);
@@ -32,7 +32,7 @@ export function resultTable({ windows, newest }, described, pager) {
 }
 
 /** Draws one column, with a line for each of the first few groups. `keys` are the columns that tell groups apart. A quiet query's chart ends at its last window. */
-export function resultChart({ windows, newest, through, spanMs, slideMs }, { value, keys, width, height }) {
+export function resultChart({ windows, newest, through, spanMs, slideMs }, { value, keys, width }) {
   const to = newest.window_end < through - spanMs ? newest.window_end : through;
   const from = to - spanMs;
   const shown = windows.filter((window) => window.window_end >= from);
@@ -44,7 +44,7 @@ export function resultChart({ windows, newest, through, spanMs, slideMs }, { val
   return [
     chart({
       width,
-      height: height - LEGEND_HEIGHT,
+      height: CHART_HEIGHT,
       from,
       to,
       series,

@@ -10,6 +10,8 @@ import { sleep } from "./time.js";
 const MOST_SHOWN = 100;
 const TYPING_MS = 120;
 
+const isSubquery = ({ name }) => name.startsWith("#subquery-");
+
 export class Search {
   #request = new AbortController();
   #matches = [];
@@ -73,7 +75,8 @@ export class Search {
         ),
       );
       signal.throwIfAborted();
-      const found = [...exact, ...containing.filter(({ name }) => !exact.some((each) => each.name === name))];
+      const others = containing.filter(({ name }) => !exact.some((each) => each.name === name));
+      const found = [...exact, ...others.toSorted((one, other) => isSubquery(one) - isSubquery(other))];
       const isAll = found.length <= MOST_SHOWN;
       this.#show(
         found.slice(0, MOST_SHOWN),

@@ -31,4 +31,6 @@ export function drawSession(session) {
   const user = session?.user && `${session.user} (${session.roles.join(", ")}) on `;
   render(byId("whereabouts"), user, session && `node ${session.node}`);
   byId("sign-out").hidden = !user;
+  const mayChange = !user || session.roles.some((role) => role === "define" || role === "admin");
+  document.body.classList.toggle("may-only-read", !mayChange);
 }

@@ -76,6 +76,7 @@ test("so does one that the overview has no room to name", async (context) => {
 
 test("while all are behind, an alarm's page does not say that nothing is raised", async (context) => {
   const { page, catchUp } = await visitWhileBehind(context, "queries?name=surge", ["sag", "surge"]);
+  await sees(page, "#result-state", "BACKFILLING: 1% done");
   await sees(page, "#own-raised", /^surge is catching up[^.]*\.Not known yet/);
   catchUp();
   await sees(page, "#own-raised tr", /surge.*id 2/);

@@ -38,7 +38,7 @@ test("each fault spoils the verdict, and a retired node does not", () => {
 });
 
 test("a flood of raised keys is counted exactly, and crowds out neither another alarm nor what is sought", () => {
-  const raised = new Raised();
+  const raised = new Raised(Date.now);
   const row = (id, alarm) => ({ id, alarm, at: id, since: id });
   raised.words = ["731"];
   raised.take({ query: "sag", raised: [row(1, "raised")] });
@@ -60,7 +60,7 @@ test("a flood of raised keys is counted exactly, and crowds out neither another 
 });
 
 test("a key is found though a flood of newer ones contain its text", () => {
-  const raised = new Raised();
+  const raised = new Raised(Date.now);
   raised.words = ["7"];
   raised.take({ query: "sag", raised: Array.from({ length: 60_000 }, (_, id) => ({ id, alarm: "raised", at: id })) });
 
@@ -68,7 +68,7 @@ test("a key is found though a flood of newer ones contain its text", () => {
 });
 
 test("a reading that has a gap and no key is not taken for proof that nothing is raised", () => {
-  const raised = new Raised();
+  const raised = new Raised(Date.now);
   raised.take({ query: "sag", raised: [] });
   raised.take({ query: "dead", raised: [], gap: true });
 

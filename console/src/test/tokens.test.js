@@ -76,8 +76,13 @@ test("an order needs its role, and says while it waits", async (context) => {
   };
 
   const viewer = await pageOf("viewer", "read");
-  await order(viewer, "Acknowledge");
-  await sees(viewer, "#action-error", "needs the role define");
+  await sees(viewer, "#all-alarms td", "id 7");
+  await viewer.locator('#all-alarms [data-action="Acknowledge"]').waitFor({ state: "hidden" });
+  await viewer.goto(`${cluster.nodes[0].url}/#/sql`);
+  await viewer.fill("#statements", "ACKNOWLEDGE ALARM off");
+  await viewer.click("#run");
+  await sees(viewer, "#sql-error", "needs the role define");
+  await viewer.goto(`${cluster.nodes[0].url}/#/alarms`);
 
   const operator = await pageOf("operator", "read,define");
   await order(operator, "Clear");

@@ -14,7 +14,6 @@ import dev.millrace.engine.sharing.FoldShape;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.wire.Codec;
 import dev.millrace.sql.Inquiry;
-import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.sql.plan.RowScope;
 import java.util.ArrayList;
@@ -22,15 +21,11 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /** The answer to EXPLAIN: where a query runs, what it shares with the live ones, and what it costs. */
 final class Explanation {
     private static final int NAMED_SHARERS = 5;
     private static final long NOT_REGISTERED = -1;
-
-    /** They come before the keys in a group's row. */
-    private static final int WINDOW_COLUMNS = 2;
 
     private final Listing.Builder listing =
             new Listing.Builder().columns(ColumnType.VARCHAR, "item", "value", "detail");
@@ -92,18 +87,13 @@ final class Explanation {
         if (query.isAlarm()) {
             listing.add("alarm", "by key", "the shard judges each of those rows, and gives only the changes");
         }
-        if (query.wholePlan() instanceof QueryPlan.Windowed windowed) {
-            addKeyColumns(windowed);
-        }
+        addKeyColumns(inventory);
         return listing.build();
     }
 
-    private void addKeyColumns(QueryPlan.Windowed windowed) {
-        String places = IntStream.range(0, windowed.outputs().size())
-                .filter(index -> windowed.outputs().get(index) instanceof Expr.Input input
-                        && input.index() >= WINDOW_COLUMNS
-                        && input.index() < WINDOW_COLUMNS + windowed.keys().size())
-                .mapToObj(index -> String.valueOf(index + 1))
+    private void addKeyColumns(Inventory inventory) {
+        String places = ResultKeys.of(query, inventory).stream()
+                .map(place -> String.valueOf(place + 1))
                 .collect(Collectors.joining(","));
         if (!places.isEmpty()) {
             listing.add("key_columns", places, "the columns that give its keys, counted from 1");
