@@ -127,6 +127,19 @@ class ArchitectureTest {
                 .check(PRODUCT);
     }
 
+    /** The classes that are let off deal in whole levels. */
+    @Test
+    void olderRulesAreAskedForByName() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackage("dev.millrace.engine.time.rules")
+                .and()
+                .haveNameNotMatching(".*\\.(Edition|Build|Known|Change\\$RulesChanged)")
+                .should()
+                .accessTargetWhere(namesMatching(".*\\.Edition\\.(SECOND|THIRD|FOURTH|FIFTH|SIXTH|SEVENTH|EIGHTH)"))
+                .check(PRODUCT);
+    }
+
     /** A codec numbers the cases in order, and without the clause that order changes from one build to the next. */
     @Test
     void sealedTypesThatMayBeStoredListTheirCases() throws IOException {
@@ -165,16 +178,19 @@ class ArchitectureTest {
     }
 
     private static void forbidInCore(String signatures) {
-        Pattern pattern = Pattern.compile(signatures);
-        DescribedPredicate<JavaAccess<?>> matches = DescribedPredicate.describe(
-                "it matches " + signatures.replace("%", "%%"),
-                access -> pattern.matcher(access.getTarget().getFullName()).matches());
         noClasses()
                 .that()
                 .resideInAnyPackage(CORE)
                 .should()
-                .accessTargetWhere(matches)
+                .accessTargetWhere(namesMatching(signatures))
                 .check(PRODUCT);
+    }
+
+    private static DescribedPredicate<JavaAccess<?>> namesMatching(String signatures) {
+        Pattern pattern = Pattern.compile(signatures);
+        return DescribedPredicate.describe(
+                "it matches " + signatures.replace("%", "%%"),
+                access -> pattern.matcher(access.getTarget().getFullName()).matches());
     }
 
     private static String[] packagesOf(List<String> modules) {

@@ -6,7 +6,7 @@ import dev.millrace.cluster.backup.Unit;
 import dev.millrace.cluster.control.BackupProgress;
 import dev.millrace.cluster.control.CutHolds;
 import dev.millrace.cluster.ticks.Head;
-import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.rules.Level9;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -274,7 +274,7 @@ public final class Archiver {
 
     /** The command of the release before would delete their blobs. */
     private static boolean keepsStates(Inventory inventory) {
-        return inventory.level() >= Edition.NINTH.level();
+        return inventory.level() >= Level9.BACKUPS_KEEP_STATES.edition().level();
     }
 
     private boolean isMet(Stock.Need need) {

@@ -8,7 +8,7 @@ import dev.millrace.cluster.control.BackupProgress;
 import dev.millrace.cluster.control.CutHolds;
 import dev.millrace.cluster.runtime.Build;
 import dev.millrace.cluster.view.Tick;
-import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.rules.Level8;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -44,7 +44,8 @@ final class Source {
 
     /** Until the upgrade is finalized, the release before may restore the archive, and could unlock none. */
     boolean hidesSecrets() {
-        return Objects.requireNonNull(inventory).level() >= Edition.EIGHTH.level();
+        return Objects.requireNonNull(inventory).level()
+                >= Level8.BACKUPS_HIDE_SECRETS.edition().level();
     }
 
     Stock takeStock() {

@@ -25,7 +25,7 @@ import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.Tick;
 import dev.millrace.cluster.view.TickBatch;
-import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.rules.Level8;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.wire.Bytes;
@@ -135,7 +135,7 @@ public final class BackupService {
             takeStock(backupId, inventory.stock(), stock -> send(Inventory.of(stock, view), reply), reply);
         } else if (request instanceof BackupRequest.TakeStock older) {
             Consumer<Stock> unlessUpgraded = stock -> {
-                if (view.follows(Edition.EIGHTH)) {
+                if (view.follows(Level8.BACKUPS_HIDE_SECRETS)) {
                     reply.completeExceptionally(Dialect.outdated());
                 } else {
                     send(stock, reply);

@@ -9,7 +9,7 @@ import dev.millrace.cluster.view.DerivedStream;
 import dev.millrace.cluster.view.Premise;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.engine.RegisteredQuery;
-import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.rules.Level9;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
@@ -196,7 +196,7 @@ final class AlarmsAbove {
                 .toList();
         Runnable judge = () -> {
             ClusterView view = ticks.view();
-            premise = view.follows(Edition.NINTH) ? Premise.of(replaced, read, view) : null;
+            premise = view.follows(Level9.REQUESTS_STATE_THEIR_PREMISE) ? Premise.of(replaced, read, view) : null;
             if (asked.entrySet().stream()
                     .anyMatch(was -> was.getValue() != isLive(Known.newestIn(view.catalog(), was.getKey())))) {
                 compileAgain.run();

@@ -5,7 +5,7 @@ import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Definition;
 import dev.millrace.engine.Lookup;
-import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.rules.Level8;
 import dev.millrace.sql.Statement;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -41,7 +41,7 @@ public final class IdleOrders {
     }
 
     void find(Loop loop, ClusterView view, Alarms alarms, Runnable then) {
-        if (orders.isEmpty() || !view.follows(Edition.EIGHTH)) {
+        if (orders.isEmpty() || !view.follows(Level8.ORDERS_TELL_IF_THEY_MEET_NO_KEY)) {
             then.run();
             return;
         }

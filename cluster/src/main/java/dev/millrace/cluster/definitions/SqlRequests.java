@@ -22,6 +22,8 @@ import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.engine.table.Table;
 import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.rules.Level7;
+import dev.millrace.engine.time.rules.Level8;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
 import dev.millrace.records.MillraceException;
@@ -211,7 +213,7 @@ public final class SqlRequests {
             List<Submission.Definitions> pieces = Pieces.of(submission, id, all.size());
             return () -> submit(
                     request,
-                    ticks.view().follows(Edition.SEVENTH) ? pieces : List.of(submission),
+                    ticks.view().follows(Level7.LONG_REQUESTS_COME_IN_PIECES) ? pieces : List.of(submission),
                     bytes,
                     rows,
                     outcome -> {
@@ -253,7 +255,8 @@ public final class SqlRequests {
     private static void checkHiddenPath(Statement statement, Known known) {
         if (statement instanceof Statement.CreateSink create
                 && create.target().lacksPath()
-                && known.level() < Edition.EIGHTH.level()) {
+                && known.level()
+                        < Level8.REPLACED_SINKS_KEEP_THEIR_SECRETS.edition().level()) {
             throw new MillraceException(
                     ErrorCode.BAD_SQL,
                     "line " + create.line() + ": write out the path of sink "

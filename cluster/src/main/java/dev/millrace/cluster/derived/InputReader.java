@@ -13,8 +13,8 @@ import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.engine.derived.Alignment;
 import dev.millrace.engine.derived.InputWindow;
-import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.WindowGrid;
+import dev.millrace.engine.time.rules.Level8;
 import dev.millrace.records.Condition.Derived.Mark;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
@@ -238,7 +238,7 @@ final class InputReader implements Subscriber {
     private void markLoss(ResultLine.Lost lost) {
         Mark whole = new Mark(
                 grid.firstEndAfter(grid.lastEndHolding(lost.from() - plan.trailMs() - 1)) - 1, lost.to(), true);
-        if (!host.view().follows(Edition.EIGHTH)) {
+        if (!host.view().follows(Level8.INPUTS_ARE_MARKED_BY_WINDOW)) {
             deriver.mark(whole);
             return;
         }

@@ -7,7 +7,7 @@ import dev.millrace.cluster.view.TableInfo;
 import dev.millrace.engine.derived.InputWindow;
 import dev.millrace.engine.table.JoinTimes;
 import dev.millrace.engine.table.Table;
-import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.rules.Level8;
 import dev.millrace.records.Condition.Derived.Mark;
 import dev.millrace.records.Condition.Derived.Place;
 import dev.millrace.sql.plan.TableLookup;
@@ -75,7 +75,7 @@ final class JoinedTables {
         times.headMap(to.through() + 1, true).forEach((end, time) -> {
             boolean isSure = time.isExact() && view.time() - time.earliest() <= SURE_LAG_MS;
             if (joined().stream().anyMatch(table -> isInDoubt(table, time.earliest(), isSure))) {
-                marks.accept(new Mark(end - 1, end, view.follows(Edition.EIGHTH)));
+                marks.accept(new Mark(end - 1, end, view.follows(Level8.A_DOUBTFUL_TABLE_MARKS_ROWS_AS_LOST)));
             }
         });
     }

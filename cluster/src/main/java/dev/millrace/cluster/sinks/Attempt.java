@@ -10,8 +10,8 @@ import dev.millrace.cluster.view.Sink;
 import dev.millrace.cluster.view.SinkNotes;
 import dev.millrace.cluster.view.SinkPosition;
 import dev.millrace.cluster.view.Submission;
-import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
+import dev.millrace.engine.time.rules.Level8;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Notice;
@@ -478,7 +478,7 @@ final class Attempt implements SinkRun, Poster.Owner {
         notes = next == null ? notes.withTelling(List.of()) : notes;
         Submission.MoveSink move =
                 new Submission.MoveSink(sink.name(), movedAt, context.lastOrderFor(sink), position, next);
-        boolean keepsNotes = view.follows(Edition.EIGHTH);
+        boolean keepsNotes = view.follows(Level8.SINKS_KEEP_NOTES);
         long askedAtMs = context.clock().steadyMs();
         berth.move(move, notes, isMade -> {
             Sink now = berth.current(sink);

@@ -12,7 +12,7 @@ import dev.millrace.cluster.view.Sink;
 import dev.millrace.cluster.view.SinkNotes;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.engine.Lookup;
-import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.rules.Level8;
 import dev.millrace.records.Name;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -33,7 +33,7 @@ record OwnBerth(Ticks ticks, Delivery delivery, RaisedAlarms alarms) implements 
 
     @Override
     public void move(Submission.MoveSink move, SinkNotes notes, Consumer<Boolean> then) {
-        boolean hasNews = ticks.view().follows(Edition.EIGHTH)
+        boolean hasNews = ticks.view().follows(Level8.SINKS_KEEP_NOTES)
                 && !notes.equals(ticks.view().sinks().notesOf(move.sink()));
         ticks.submit(
                 hasNews ? new Submission.MoveNotedSink(move, notes) : move,

@@ -4,7 +4,7 @@ import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Sink;
 import dev.millrace.cluster.view.Sinks;
-import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.rules.Level8;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -50,7 +50,7 @@ final class Runners {
         boolean isNewLayout = layoutVersion != view.layoutVersion();
         if (isNewLayout) {
             // A node of the release before gives its sinks up at once.
-            if (view.follows(Edition.EIGHTH)) {
+            if (view.follows(Level8.SINKS_ARE_HANDED_OVER)) {
                 view.sinks().all().forEach(this::keep);
             }
             layoutVersion = view.layoutVersion();

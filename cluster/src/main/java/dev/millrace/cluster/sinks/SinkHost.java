@@ -14,7 +14,8 @@ import dev.millrace.cluster.view.Parcel;
 import dev.millrace.cluster.view.Sink;
 import dev.millrace.cluster.view.Sinks;
 import dev.millrace.cluster.view.Tick;
-import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.rules.Level8;
+import dev.millrace.engine.time.rules.Level9;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.SinkTarget;
@@ -61,14 +62,17 @@ public final class SinkHost implements Ticks.Listener {
 
         AlertTerms termsOf(Sink sink) {
             return new AlertTerms(
-                    new Seal(clusterId.get().orElseThrow(), sink.query().key(), view().rulesChangedAt(Edition.EIGHTH)),
+                    new Seal(
+                            clusterId.get().orElseThrow(),
+                            sink.query().key(),
+                            view().rulesChangedAt(Level8.ALERTS_ARE_SEALED)),
                     sink.givesAlerts() && keepsAlertsFiring() ? sink.target().minFiringMs() : 0,
                     labels.of(sink, view().catalog()));
         }
 
         /** Whether a key that is not raised may fire, because its raise is recent or its alarm has stopped. */
         boolean keepsAlertsFiring() {
-            return view().follows(Edition.NINTH);
+            return view().follows(Level9.ALERTS_KEEP_FIRING);
         }
 
         ClusterView view() {

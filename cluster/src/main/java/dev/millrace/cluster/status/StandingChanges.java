@@ -12,7 +12,7 @@ import dev.millrace.cluster.view.Caller;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Outcome;
 import dev.millrace.cluster.view.Submission;
-import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.rules.Level8;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.ProducerNumber;
@@ -114,7 +114,7 @@ public final class StandingChanges {
 
     /** A copy of a command may wait in a paused node, and reach the log long after the command has ended. */
     private UnaryOperator<Submission> once(@Nullable ProducerNumber number, String command) {
-        return number == null || !ticks.view().follows(Edition.EIGHTH)
+        return number == null || !ticks.view().follows(Level8.COMMANDS_ARE_NUMBERED)
                 ? UnaryOperator.identity()
                 : request -> new Submission.Numbered(number, command.hashCode(), request);
     }
@@ -209,7 +209,7 @@ public final class StandingChanges {
                 then.accept(new Outcome.Unknown());
             } else if (outcome instanceof Outcome.Unknown) {
                 submitBy(lapsesAtMs, word, then);
-            } else if (!ticks.view().follows(Edition.EIGHTH)) {
+            } else if (!ticks.view().follows(Level8.CONSENT_LAPSES)) {
                 ticks.submit(word.request(), then);
             } else if (word.address() != null) {
                 submitUntil(ticks.view().time() + leftMs, word, then);

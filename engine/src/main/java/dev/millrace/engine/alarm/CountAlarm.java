@@ -81,7 +81,9 @@ public final class CountAlarm extends RaisedCounts {
             KeyState state = keep(key);
             state.holdHasGap = tally.hasGap
                     || doubts.marks()
-                            .overlap(state.onHold && doubts.followsEighth(end) ? state.since - 1 : end - 1, end);
+                            .overlap(
+                                    state.onHold && doubts.doubtsWhatItMayHaveMissed(end) ? state.since - 1 : end - 1,
+                                    end);
             step(state, wouldChange(key, state.isRaised(), tally.counts, end), buffer, 0);
         }
         forgetIfZero(key);

@@ -1,8 +1,9 @@
 package dev.millrace.engine.alarm;
 
-import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.RuleChange;
 import dev.millrace.engine.time.Stretches;
+import dev.millrace.engine.time.rules.Level8;
+import dev.millrace.engine.time.rules.Level9;
 import java.util.function.LongSupplier;
 
 /**
@@ -26,12 +27,12 @@ public record Doubts(
     }
 
     public boolean isPartialAt(long time, long end) {
-        return time < wholeFrom && followsEighth(end);
+        return time < wholeFrom && doubtsWhatItMayHaveMissed(end);
     }
 
     /** Whether a key that has had no row since this time may only seem so, because a gap took its rows. */
     public boolean mayHideKey(long since, long end) {
-        return marks.overlap(Math.max(startsFrom, since), end) && followsEighth(end);
+        return marks.overlap(Math.max(startsFrom, since), end) && doubtsWhatItMayHaveMissed(end);
     }
 
     /** Whether to mark a session because it may have begun before the query. With no record before that, only a partial window can cut it short. */
@@ -41,15 +42,15 @@ public record Doubts(
 
     /** Whether to tell of a match that failed on input from this time on. On a stream, the gap's notice does. */
     public boolean mayHideMatch(long from, long end) {
-        return readsResults && marks.overlap(from, end) && followsEighth(end);
+        return readsResults && marks.overlap(from, end) && doubtsWhatItMayHaveMissed(end);
     }
 
     /** Whether a counter's jump back to its peak is taken for use, if it has other steps of about that size. */
     public boolean weighsResets(long end) {
-        return rules.appliesToClose(Edition.NINTH, end);
+        return rules.appliesToClose(Level9.COUNTER_RESETS_ARE_WEIGHED, end);
     }
 
-    public boolean followsEighth(long end) {
-        return rules.appliesToClose(Edition.EIGHTH, end);
+    public boolean doubtsWhatItMayHaveMissed(long end) {
+        return rules.appliesToClose(Level8.SEQUENCES_DOUBT_WHAT_THEY_MAY_HAVE_MISSED, end);
     }
 }

@@ -1,8 +1,8 @@
 package dev.millrace.engine.alarm;
 
 import dev.millrace.engine.RaisedNow;
-import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.RuleChange;
+import dev.millrace.engine.time.rules.Level8;
 import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.ResultValues;
 import dev.millrace.records.wire.ByteReader;
@@ -44,7 +44,7 @@ public final class Handling {
 
     /** It also forgets what is over. Doing it twice is as doing it once, since a restored shard may. */
     public void apply(AlarmAction action, long time, RaisedNow raised, RuleChange rules) {
-        if (action.kind() == AlarmAction.Kind.SHELVE && time >= rules.time(Edition.EIGHTH)) {
+        if (action.kind() == AlarmAction.Kind.SHELVE && time >= rules.time(Level8.A_SHELF_SHORTENS_EARLIER_ONES)) {
             shortenShelves(action, time);
         }
         Notes before = notes;
@@ -90,7 +90,8 @@ public final class Handling {
         forEach(new RaisedNow(changes.count(), changes.rows()), (key, at) -> changed.add(key));
         for (Key key : changed) {
             Note note = notes.get(key);
-            if (note.acknowledgedAt() != Note.NONE && note.acknowledgedAt() >= rules.time(Edition.EIGHTH)) {
+            if (note.acknowledgedAt() != Note.NONE
+                    && note.acknowledgedAt() >= rules.time(Level8.A_CHANGE_ENDS_AN_ACKNOWLEDGMENT)) {
                 notes.put(key, new Note(note.raisedAt(), Note.NONE, note.shelvedUntil(), note.clears()));
             }
         }

@@ -1,9 +1,11 @@
 package dev.millrace.engine.alarm;
 
-import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Holds;
 import dev.millrace.engine.time.StampSummary;
 import dev.millrace.engine.time.Stretches;
+import dev.millrace.engine.time.rules.Level3;
+import dev.millrace.engine.time.rules.Level7;
+import dev.millrace.engine.time.rules.Level8;
 import dev.millrace.records.Watermark;
 import dev.millrace.sql.plan.AlarmRule;
 import java.util.OptionalLong;
@@ -39,12 +41,15 @@ public sealed interface HoldClock permits HoldClock.OfLog, HoldClock.OfData {
 
     /** The last instant that has been reached. A watermark that has yet to move is at 0. */
     default long lastPassed(long end) {
-        return (log().rules().appliesToClose(Edition.THIRD, end) ? Math.max(0, reached(end)) : reached(end)) - 1;
+        return (log().rules().appliesToClose(Level3.AN_UNMOVED_WATERMARK_IS_AT_ZERO, end)
+                        ? Math.max(0, reached(end))
+                        : reached(end))
+                - 1;
     }
 
     /** The time of a change that a table makes in the result that ends here. The data may be any distance behind the log's clock. */
     default long presentAt(long end) {
-        return log().rules().appliesToClose(Edition.EIGHTH, end)
+        return log().rules().appliesToClose(Level8.TABLE_CHANGES_TAKE_THE_DATAS_TIME, end)
                 ? dataReached(end).orElse(end - 1)
                 : end - 1;
     }
@@ -71,12 +76,12 @@ public sealed interface HoldClock permits HoldClock.OfLog, HoldClock.OfData {
 
     /** The stamps that count as they come, in the result that ends here, are those through this one. */
     default long believedThrough(long end) {
-        return log().rules().appliesToClose(Edition.THIRD, end) ? horizon(end) : Long.MAX_VALUE;
+        return log().rules().appliesToClose(Level3.STAMPS_PAST_THE_HORIZON_WAIT, end) ? horizon(end) : Long.MAX_VALUE;
     }
 
     /** Whether the result that ends here says so if it skips a reading that came out of order, and could have changed its key. */
     default boolean tellsOfSkippedReadings(long end) {
-        return column() != ACCEPTED_AT && log().rules().appliesToClose(Edition.SEVENTH, end);
+        return column() != ACCEPTED_AT && log().rules().appliesToClose(Level7.SKIPPED_READINGS_ARE_TOLD, end);
     }
 
     /** Whether a key's newest stamp must have come from a wrong clock, so that it gives way to a believable one. */
@@ -96,7 +101,9 @@ public sealed interface HoldClock permits HoldClock.OfLog, HoldClock.OfData {
                     .after(
                             since,
                             holdMs,
-                            column == ACCEPTED_AT ? Long.MAX_VALUE : log.rules().time(Edition.THIRD));
+                            column == ACCEPTED_AT
+                                    ? Long.MAX_VALUE
+                                    : log.rules().time(Level3.COUNTDOWNS_ON_STAMPS_IGNORE_OUTAGES));
         }
 
         @Override

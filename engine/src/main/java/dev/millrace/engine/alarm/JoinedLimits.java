@@ -1,8 +1,8 @@
 package dev.millrace.engine.alarm;
 
 import dev.millrace.engine.table.Tables;
-import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.RuleChange;
+import dev.millrace.engine.time.rules.Level9;
 import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.ColumnVector;
 import dev.millrace.records.ResultValues;
@@ -32,7 +32,7 @@ public final class JoinedLimits extends FollowedTables {
 
     /** The first result after this one in which a table has changed. Before the ninth edition, holds ignored that. */
     long nextEndAfter(long end) {
-        long from = rules.time(Edition.NINTH);
+        long from = rules.time(Level9.COUNTDOWNS_FOLLOW_TABLE_CHANGES);
         return from == RuleChange.NOT_YET || !hasAllTables() ? Alarm.NEVER : nextChangeAfter(Math.max(from, end));
     }
 

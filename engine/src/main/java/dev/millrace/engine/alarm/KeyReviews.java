@@ -1,7 +1,7 @@
 package dev.millrace.engine.alarm;
 
-import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.RuleChange;
+import dev.millrace.engine.time.rules.Level2;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -26,16 +26,18 @@ public final class KeyReviews {
     }
 
     long nextEnd() {
-        if (rules.appliesToClose(Edition.SECOND, through)) {
+        if (rules.appliesToClose(Level2.KEYS_LEAVE_WITH_THEIR_TABLE_ROWS, through)) {
             return filter.nextChangeAfter(through);
         }
-        return rules.time(Edition.SECOND) == RuleChange.NOT_YET ? Alarm.NEVER : rules.time(Edition.SECOND) + 1;
+        return rules.time(Level2.KEYS_LEAVE_WITH_THEIR_TABLE_ROWS) == RuleChange.NOT_YET
+                ? Alarm.NEVER
+                : rules.time(Level2.KEYS_LEAVE_WITH_THEIR_TABLE_ROWS) + 1;
     }
 
     /** The kept keys that leave in the result that ends here, in order. */
     List<Key> leaving(long end, Predicate<Key> isKept, Supplier<List<Key>> all) {
         boolean due = nextEnd() <= end;
-        boolean first = !rules.appliesToClose(Edition.SECOND, through);
+        boolean first = !rules.appliesToClose(Level2.KEYS_LEAVE_WITH_THEIR_TABLE_ROWS, through);
         passTime(end);
         return due ? filter.shutOut(first ? all.get() : filter.concerned(end, isKept, all), end) : List.of();
     }

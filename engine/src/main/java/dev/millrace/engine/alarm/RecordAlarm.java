@@ -2,6 +2,10 @@ package dev.millrace.engine.alarm;
 
 import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.RuleChange;
+import dev.millrace.engine.time.rules.Level2;
+import dev.millrace.engine.time.rules.Level4;
+import dev.millrace.engine.time.rules.Level5;
+import dev.millrace.engine.time.rules.Level7;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
@@ -93,7 +97,7 @@ public final class RecordAlarm extends ConditionAlarm {
             keyChanges.note(Bytes.of(key.bytes), dueAt(state), end);
             state.holdHasGap |= isUnbelieved(time, end) || clock.mayLackReadingsAfter(state.since, end);
             change(state, dueAt(state));
-            state.holdHasGap &= !rules.appliesToClose(Edition.SEVENTH, end);
+            state.holdHasGap &= !rules.appliesToClose(Level7.COUNTDOWNS_KEEP_THEIR_OWN_MARKS, end);
             state = stateOf(key);
         }
         if (state != null || raises) {
@@ -108,7 +112,7 @@ public final class RecordAlarm extends ConditionAlarm {
         boolean wasOnHold = kept.onHold;
         boolean wasRaised = kept.isRaised();
         boolean awaited = isAwaited(kept, readings, row, raises);
-        boolean tellsOfMisses = rule.measured() == null && rules.appliesToClose(Edition.FIFTH, end);
+        boolean tellsOfMisses = rule.measured() == null && rules.appliesToClose(Level5.MISSED_CHANGES_ARE_TOLD, end);
         // A hold outlasts its length only if its timer stood still.
         if (tellsOfMisses && wasOnHold && !awaited && (kept.beganLate || time - kept.since > holdMs(kept))) {
             noteMiss();
@@ -121,7 +125,7 @@ public final class RecordAlarm extends ConditionAlarm {
         if (kept.onHold != wasOnHold || kept.isRaised() != wasRaised) {
             keyChanges.note(Bytes.of(kept.key.bytes), time, end);
         }
-        if (rules.appliesToClose(Edition.SEVENTH, end)) {
+        if (rules.appliesToClose(Level7.COUNTDOWNS_KEEP_THEIR_OWN_MARKS, end)) {
             kept.holdHasGap &= kept.onHold;
             if (kept.onHold) {
                 kept.reading = readings.copyOf(row);
@@ -131,7 +135,10 @@ public final class RecordAlarm extends ConditionAlarm {
         if (tellsOfMisses && !wasOnHold && kept.onHold) {
             kept.beganLate = holdsRowsUpAt.test(end);
         }
-        if (!wasOnHold && kept.onHold && time > clock.horizon(end) && rules.appliesToClose(Edition.FOURTH, end)) {
+        if (!wasOnHold
+                && kept.onHold
+                && time > clock.horizon(end)
+                && rules.appliesToClose(Level4.COUNTDOWNS_FROM_EARLY_STAMPS_ARE_DOUBTED, end)) {
             clock.dataReached(end).ifPresent(streamTime -> doubt(kept, streamTime));
         }
     }
@@ -248,7 +255,7 @@ public final class RecordAlarm extends ConditionAlarm {
 
     /** Such a stamp is no proof that a hold has lasted until then. */
     private boolean isUnbelieved(long stamp, long end) {
-        return rules.appliesToClose(Edition.SEVENTH, end) && stamp > clock.horizon(end);
+        return rules.appliesToClose(Level7.UNBELIEVED_STAMPS_MARK_A_COUNTDOWN, end) && stamp > clock.horizon(end);
     }
 
     /** A state from before {@link Edition#SECOND} has no stamp among the newest. */
@@ -257,7 +264,7 @@ public final class RecordAlarm extends ConditionAlarm {
     }
 
     private boolean goesByNewest(Readings readings) {
-        return rule.measured() != null && rules.appliesToClose(Edition.SECOND, readings.end());
+        return rule.measured() != null && rules.appliesToClose(Level2.READINGS_GO_BY_THEIR_STAMPS, readings.end());
     }
 
     private long nextEndOf(NavigableSet<KeyState> onHold) {

@@ -2,12 +2,12 @@ package dev.millrace.engine.alarm;
 
 import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.time.Delays;
-import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gaps;
 import dev.millrace.engine.time.MissedStamps;
 import dev.millrace.engine.time.RuleChange;
 import dev.millrace.engine.time.Stretches;
 import dev.millrace.engine.time.WeakMarks;
+import dev.millrace.engine.time.rules.Level9;
 
 /**
  * What a shard's alarms know of the log, beside their readings.
@@ -23,7 +23,7 @@ public record Surroundings(
         RuleChange rules,
         CloseTimes closeTimes) {
     public static boolean judgesPartialWindows(RuleChange rules, long end) {
-        return rules.appliesToClose(Edition.NINTH, end);
+        return rules.appliesToClose(Level9.PARTIAL_WINDOWS_ARE_JUDGED, end);
     }
 
     Stretches gapsOf(long queryId) {

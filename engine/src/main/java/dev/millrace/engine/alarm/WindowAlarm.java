@@ -3,10 +3,16 @@ package dev.millrace.engine.alarm;
 import dev.millrace.engine.RaisedNow;
 import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.alarm.WindowReading.Part;
-import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.RuleChange;
 import dev.millrace.engine.time.Stretches;
 import dev.millrace.engine.time.WindowGrid;
+import dev.millrace.engine.time.rules.Level2;
+import dev.millrace.engine.time.rules.Level3;
+import dev.millrace.engine.time.rules.Level5;
+import dev.millrace.engine.time.rules.Level6;
+import dev.millrace.engine.time.rules.Level7;
+import dev.millrace.engine.time.rules.Level8;
+import dev.millrace.engine.time.rules.Level9;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.ResultValues;
 import dev.millrace.records.Watermark;
@@ -148,7 +154,7 @@ public final class WindowAlarm extends ConditionAlarm {
     @Override
     long dueAt(KeyState state) {
         long holdMs = holdMs(state);
-        if (slidesByLocalDays && log.rules().appliesToClose(Edition.EIGHTH, state.latest)) {
+        if (slidesByLocalDays && log.rules().appliesToClose(Level8.COUNTDOWNS_COUNT_LOCAL_DAYS, state.latest)) {
             // Its windows end whole days apart, and each counts as one whatever its length.
             holdMs += Math.floorMod(-holdMs, DAY_MS) - DAY_MS / 2;
         }
@@ -163,7 +169,8 @@ public final class WindowAlarm extends ConditionAlarm {
 
     @Override
     boolean wantsQuietKeys(Readings readings) {
-        return emptiesAt(readings.end()).keepsQuietKeys() && log.rules().appliesToClose(Edition.SECOND, readings.end());
+        return emptiesAt(readings.end()).keepsQuietKeys()
+                && log.rules().appliesToClose(Level2.QUIET_KEYS_ARE_JUDGED, readings.end());
     }
 
     @Override
@@ -206,7 +213,7 @@ public final class WindowAlarm extends ConditionAlarm {
         if (decidingRows != null) {
             decidingRows.takeEach(buffer, end, key -> judgeWindow(keep(key), buffer, 0, false));
         }
-        boolean newRules = log.rules().appliesToClose(Edition.SECOND, end);
+        boolean newRules = log.rules().appliesToClose(Level2.QUIET_KEYS_ARE_JUDGED, end);
         if (end >= wakesAllAt()) {
             keptKeys().forEach(this::keep);
         }
@@ -259,7 +266,7 @@ public final class WindowAlarm extends ConditionAlarm {
 
     /** The first window under the ninth edition, if it is still to come and may clear keys that have fallen asleep. */
     private long wakesAllAt() {
-        long from = log.rules().time(Edition.NINTH);
+        long from = log.rules().time(Level9.EMPTY_WINDOWS_MEET_ANY_CONDITION);
         if (from < judgedThrough || from == RuleChange.NOT_YET || !empties.mayClear() || earlierEmpties.mayClear()) {
             return NEVER;
         }
@@ -268,7 +275,7 @@ public final class WindowAlarm extends ConditionAlarm {
 
     /** The first window that it judges for a lack of rows, if none has come. */
     private long beginsToWatchAt() {
-        long from = log.rules().time(Edition.NINTH);
+        long from = log.rules().time(Level9.KEYLESS_ALARMS_WATCH_FROM_THEIR_START);
         return !watchesByClock || keyCount() > 0 || from == RuleChange.NOT_YET
                 ? NEVER
                 : grid.firstEndAfter(Math.max(Math.max(from, judgedThrough), grid.lastPartialEnd(completeFrom)));
@@ -280,7 +287,7 @@ public final class WindowAlarm extends ConditionAlarm {
 
     /** In an empty window, whether or not it reads a count. */
     private boolean judgesEveryCondition(long end) {
-        return log.rules().appliesToClose(Edition.NINTH, end);
+        return log.rules().appliesToClose(Level9.EMPTY_WINDOWS_MEET_ANY_CONDITION, end);
     }
 
     private boolean judgesPartial(long end) {
@@ -289,7 +296,8 @@ public final class WindowAlarm extends ConditionAlarm {
     }
 
     private boolean watchesKeysOfPartial(long end) {
-        return emptiesAt(end).keepsQuietKeys() && log.rules().appliesToClose(Edition.EIGHTH, end);
+        return emptiesAt(end).keepsQuietKeys()
+                && log.rules().appliesToClose(Level8.KEYS_OF_PARTIAL_WINDOWS_ARE_WATCHED, end);
     }
 
     /** With no key, an alarm on a lack of rows watches the whole stream, whatever the tables hold. */
@@ -319,7 +327,7 @@ public final class WindowAlarm extends ConditionAlarm {
         Key cleared = new Key(key.toArray());
         leave(cleared, end, Changes.BY_HAND);
         KeyState state = keep(cleared);
-        if (!log.rules().appliesToClose(Edition.THIRD, end)) {
+        if (!log.rules().appliesToClose(Level3.A_CLEAR_BY_HAND_IS_NO_READING, end)) {
             state.heardAt = end;
         }
     }
@@ -327,9 +335,9 @@ public final class WindowAlarm extends ConditionAlarm {
     @Override
     public long nextEnd() {
         boolean idle = awake.isEmpty() && (keyCount() == 0 || filterAt(judgedThrough) == null);
-        long next = idle || log.rules().time(Edition.SECOND) == RuleChange.NOT_YET
+        long next = idle || log.rules().time(Level2.QUIET_KEYS_ARE_JUDGED) == RuleChange.NOT_YET
                 ? NEVER
-                : grid.firstEndAfter(Math.max(wakesAfter, log.rules().time(Edition.SECOND)));
+                : grid.firstEndAfter(Math.max(wakesAfter, log.rules().time(Level2.QUIET_KEYS_ARE_JUDGED)));
         return Math.min(next, Math.min(wakesAllAt(), beginsToWatchAt()));
     }
 
@@ -396,7 +404,7 @@ public final class WindowAlarm extends ConditionAlarm {
         long start = grid.startOf(end);
         // Half a slide to spare, since a day in a time zone may have 25 hours.
         if (state.onHold
-                && !log.rules().appliesToClose(Edition.SECOND, state.latest)
+                && !log.rules().appliesToClose(Level2.QUIET_KEYS_ARE_JUDGED, state.latest)
                 && state.latest + grid.slideMs() + grid.slideMs() / 2 < end) {
             breakHold(state);
         }
@@ -414,14 +422,19 @@ public final class WindowAlarm extends ConditionAlarm {
         long from = isPartial ? Math.max(start, startsAt) : start;
         boolean gap = gaps.overlap(from, end);
         boolean marked = gap || delays.overlap(from, end);
-        boolean isFifth = log.rules().appliesToClose(Edition.FIFTH, end);
-        boolean wouldBreak = isFifth && (onArrival || onResults) && state.onHold && !awaited;
+        boolean keepsCountdowns = log.rules().appliesToClose(Level5.MARKED_WINDOWS_BREAK_NO_COUNTDOWN, end);
+        boolean wouldBreak = keepsCountdowns && (onArrival || onResults) && state.onHold && !awaited;
         boolean surplus = log.outages().endOfGapAt(start) > start || (wouldBreak && delays.overlap(from, end));
         WindowReading bent = isPartial ? partialShape : shape;
         Leans leaning = isPartial ? leans : null;
-        BooleanSupplier isExplained = () -> (isFifth && awaited)
+        BooleanSupplier isExplained = () -> (keepsCountdowns && awaited)
                 ? !isSure(state, bent, readings, row, surplus)
-                : bent.gapCouldExplain(readings, row, surplus, log.rules().appliesToClose(Edition.SIXTH, end), verdict);
+                : bent.gapCouldExplain(
+                        readings,
+                        row,
+                        surplus,
+                        log.rules().appliesToClose(Level6.GAPS_ARE_TRACED_THROUGH_CONDITIONS, end),
+                        verdict);
         // A mere delay keeps no key from changing, since a greedy producer can cause one.
         boolean doubtful = (gap || isPartial || (marked && wouldBreak))
                 && (empty
@@ -444,7 +457,7 @@ public final class WindowAlarm extends ConditionAlarm {
             }
             boolean wasOnHold = state.onHold;
             step(state, awaited, readings, row);
-            if (isFifth && !wasOnHold && state.onHold) {
+            if (keepsCountdowns && !wasOnHold && state.onHold) {
                 state.beganLate = followsMark;
             }
         } else if (state.onHold) {
@@ -475,14 +488,14 @@ public final class WindowAlarm extends ConditionAlarm {
 
     /** Whether the key's awaited verdict stands, whatever a gap did to the window. */
     private boolean isSure(KeyState state, WindowReading bent, Readings readings, int row, boolean surplus) {
-        if (log.rules().appliesToClose(Edition.SIXTH, readings.end())) {
+        if (log.rules().appliesToClose(Level6.GAPS_ARE_TRACED_THROUGH_CONDITIONS, readings.end())) {
             Expr raises = rule.raise().condition();
             Expr clears = new Expr.Call(
                     Operator.CASE,
                     List.of(raises, BentValues.FALSE, rule.clear().condition()),
                     ColumnType.BOOLEAN);
-            boolean isSeventh = log.rules().appliesToClose(Edition.SEVENTH, readings.end());
-            return bent.staysTrue(state.isRaised() ? clears : raises, readings, row, surplus, isSeventh, judge);
+            boolean judgesTrends = log.rules().appliesToClose(Level7.GAPS_ARE_JUDGED_BY_TRENDS, readings.end());
+            return bent.staysTrue(state.isRaised() ? clears : raises, readings, row, surplus, judgesTrends, judge);
         }
         Predicate<Expr> meets = condition -> judge.meets(condition, readings, row);
         return state.isRaised()
@@ -512,7 +525,7 @@ public final class WindowAlarm extends ConditionAlarm {
     /** A sliding window keeps a key's rows for a while after a table has shut it out. */
     private boolean isShutOut(Readings readings, Key key) {
         KeyFilter filter = filterAt(readings.end());
-        if (filter == null || !log.rules().appliesToClose(Edition.SECOND, readings.end())) {
+        if (filter == null || !log.rules().appliesToClose(Level2.KEYS_LEAVE_WITH_THEIR_TABLE_ROWS, readings.end())) {
             return false;
         }
         if (shutOut == null) {

@@ -116,12 +116,12 @@ final class WindowReading {
      *
      * @param surplus the window may also have rows that were sent before it began
      */
-    boolean gapCouldExplain(Readings readings, int row, boolean surplus, boolean isSixth, BooleanSupplier verdict) {
+    boolean gapCouldExplain(Readings readings, int row, boolean surplus, boolean boundsBends, BooleanSupplier verdict) {
         boolean found = verdict.getAsBoolean();
         for (Bend bend : Bend.values()) {
             if (isPossible(bend, surplus)
                     && bend != Bend.MORE_AND_WIDER
-                    && whenBent(bend, isSixth ? FAR : UNBOUNDED, readings, row, keyCount, verdict::getAsBoolean)
+                    && whenBent(bend, boundsBends ? FAR : UNBOUNDED, readings, row, keyCount, verdict::getAsBoolean)
                             != found) {
                 return true;
             }
@@ -130,7 +130,7 @@ final class WindowReading {
     }
 
     /** Whether a condition that is TRUE of this row stays so in every way that a gap could have bent it, however far. */
-    boolean staysTrue(Expr condition, Readings readings, int row, boolean surplus, boolean isSeventh, Judge judge) {
+    boolean staysTrue(Expr condition, Readings readings, int row, boolean surplus, boolean judgesTrends, Judge judge) {
         Map<Expr, Expr> known = new HashMap<>();
         UnaryOperator<Expr> asItIs = expr -> known.computeIfAbsent(expr, unused -> judge.valueOf(expr, readings, row));
         boolean scales = reads(condition, Part.COUNT) || reads(condition, Part.SUM);
@@ -149,8 +149,8 @@ final class WindowReading {
             UnaryOperator<Expr> bending =
                     expr -> whenBent(bend, reach, readings, row, keyCount, () -> judge.valueOf(expr, readings, row));
             Map<Expr, Expr> bent = new HashMap<>();
-            UnaryOperator<Expr> whenBent = isSeventh ? expr -> bent.computeIfAbsent(expr, bending) : bending;
-            Trends trends = isSeventh ? new Trends(asItIs, whenBent, this::growsByFactor) : null;
+            UnaryOperator<Expr> whenBent = judgesTrends ? expr -> bent.computeIfAbsent(expr, bending) : bending;
+            Trends trends = judgesTrends ? new Trends(asItIs, whenBent, this::growsByFactor) : null;
             if (!new BentValues(asItIs, whenBent, trends, judge.effort).staysTrue(condition)) {
                 return false;
             }

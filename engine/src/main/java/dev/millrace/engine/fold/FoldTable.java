@@ -7,7 +7,7 @@ import dev.millrace.engine.match.Pairs;
 import dev.millrace.engine.sharing.FoldShape;
 import dev.millrace.engine.sharing.LateEntry;
 import dev.millrace.engine.sharing.PartialEntry;
-import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.rules.Level8;
 import dev.millrace.records.ColumnVector;
 import dev.millrace.records.Instants;
 import dev.millrace.records.wire.ByteWriter;
@@ -180,7 +180,7 @@ abstract class FoldTable {
 
     /** @param time that of the rows' {@link LateEntry.Audience} */
     final void addLate(RowBlock block, int[] rows, int[] foldSlots, int count, long time, FoldWorkspace work) {
-        boolean isBounded = block.follows(Edition.EIGHTH);
+        boolean isBounded = block.follows(Level8.LATE_STAMPS_ARE_BOUNDED);
         for (int i = 0; i < count; i++) {
             int entry = entryOf(foldSlots[i]);
             openLate(entry, time);

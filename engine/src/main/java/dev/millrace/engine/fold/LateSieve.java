@@ -2,8 +2,8 @@ package dev.millrace.engine.fold;
 
 import dev.millrace.engine.match.Pairs;
 import dev.millrace.engine.sharing.Cutoff;
-import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.WindowGrid;
+import dev.millrace.engine.time.rules.Level7;
 
 /** Parts a template's matches into those that count and those that are left out. It is used only on blocks that have late rows. */
 final class LateSieve {
@@ -33,7 +33,8 @@ final class LateSieve {
     /** The least stamp that is in no closed window. */
     private long firstOpen(RowBlock block) {
         long first = Math.max(0, grid.lastEndAtOrBefore(block.watermark()));
-        return cutoff.startsBetweenEndsInAZone() && !block.follows(Edition.SEVENTH, cutoff.startsAt())
+        return cutoff.startsBetweenEndsInAZone()
+                        && !block.follows(Level7.ZONED_WINDOWS_CLOSE_BY_THEIR_ENDS, cutoff.startsAt())
                 ? Math.max(first, grid.lastStartAtOrBefore(block.watermark()))
                 : first;
     }

@@ -1,10 +1,11 @@
 package dev.millrace.engine.measured;
 
-import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Gaps;
 import dev.millrace.engine.time.RuleChange;
 import dev.millrace.engine.time.WeakMarks;
+import dev.millrace.engine.time.rules.Level3;
+import dev.millrace.engine.time.rules.Level5;
 import dev.millrace.engine.window.Shard;
 import dev.millrace.records.Watermark;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -59,11 +60,13 @@ final class LossMarks {
     void markLoss(Gap accepted, long watermark) {
         long acceptedAt = accepted.from();
         inner.markWindows(new Gap(Long.MIN_VALUE, accepted.to() + rule.maxAheadMs()));
-        if (rules.appliesToRecord(Edition.FIFTH, accepted.to())) {
+        if (rules.appliesToRecord(Level5.NEW_QUERIES_LEARN_OF_THE_LAST_LOSS, accepted.to())) {
             note(new LastLoss(lastLoss.streamId, accepted.to() - 1, lastLoss.othersBefore));
         }
         // Release 0.2.0 told only of the start of a long loss.
-        long lastAcceptedAt = rules.appliesToRecord(Edition.THIRD, accepted.to()) ? accepted.to() - 1 : acceptedAt;
+        long lastAcceptedAt = rules.appliesToRecord(Level3.LONG_LOSSES_ARE_TOLD_WHOLE, accepted.to())
+                ? accepted.to() - 1
+                : acceptedAt;
         boolean joins = lastAcceptedAt > acceptedAt && !rule.followsData();
         tell(
                 accepted.to() - 1,
@@ -146,7 +149,7 @@ final class LossMarks {
 
     private void markWindows(long time, long startsBefore) {
         inner.markWindows(new Gap(Long.MIN_VALUE, startsBefore));
-        if (rules.appliesToRecord(Edition.FIFTH, time)) {
+        if (rules.appliesToRecord(Level5.NEW_QUERIES_LEARN_OF_THE_LAST_LOSS, time)) {
             note(new LastLoss(lastLoss.streamId, lastLoss.acceptedAt, Math.max(lastLoss.othersBefore, startsBefore)));
         }
     }

@@ -21,6 +21,7 @@ import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Holds;
 import dev.millrace.engine.time.RuleChange;
 import dev.millrace.engine.time.WindowGrid;
+import dev.millrace.engine.time.rules.Level7;
 import dev.millrace.engine.window.FoldReader;
 import dev.millrace.engine.window.Room;
 import dev.millrace.engine.window.Shard;
@@ -433,7 +434,8 @@ final class MeasuredStream {
      */
     private long waitingEnd(Cohort cohort, long paneEnd) {
         if (paneEnd > watermark
-                && !(cohort.startsBetweenEnds && rules.appliesToRecord(Edition.SEVENTH, cohort.startsAt))) {
+                && !(cohort.startsBetweenEnds
+                        && rules.appliesToRecord(Level7.ZONED_WINDOWS_CLOSE_BY_THEIR_ENDS, cohort.startsAt))) {
             return paneEnd;
         }
         WindowGrid grid = inner.gridOf(Objects.requireNonNull(cohort.readerOf(1)).id);

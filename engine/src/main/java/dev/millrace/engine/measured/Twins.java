@@ -6,8 +6,8 @@ import dev.millrace.engine.ResultBlock;
 import dev.millrace.engine.Twin;
 import dev.millrace.engine.sharing.LateEntry;
 import dev.millrace.engine.sharing.LateEntry.Audience;
-import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.RuleChange;
+import dev.millrace.engine.time.rules.Level8;
 import dev.millrace.engine.window.FoldReader;
 import dev.millrace.records.wire.ByteWriter;
 import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
@@ -140,8 +140,9 @@ final class Twins {
     }
 
     private long stepEnd(FoldReader reader, long acceptedAt) {
-        long stepMs =
-                rules.appliesToRecord(Edition.EIGHTH, Twin.windowStart(acceptedAt)) ? reader.stepMs() : Twin.WINDOW_MS;
+        long stepMs = rules.appliesToRecord(Level8.LATE_ROWS_GO_BY_THEIR_READERS_STEPS, Twin.windowStart(acceptedAt))
+                ? reader.stepMs()
+                : Twin.WINDOW_MS;
         return acceptedAt - Math.floorMod(acceptedAt, stepMs) + stepMs;
     }
 

@@ -24,6 +24,9 @@ import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Holds;
 import dev.millrace.engine.time.Landed;
 import dev.millrace.engine.time.RuleChange;
+import dev.millrace.engine.time.rules.Level3;
+import dev.millrace.engine.time.rules.Level7;
+import dev.millrace.engine.time.rules.Level8;
 import dev.millrace.engine.window.FoldReader;
 import dev.millrace.engine.window.Room;
 import dev.millrace.engine.window.Shard;
@@ -138,7 +141,8 @@ public final class TwoClockShard implements WindowShard {
         MeasuredStream stream = lastRunOf(query.streamId());
         // A replica that is not behind has forgotten such a run, with its marks and its watermark.
         if (stream == null
-                || (stream.endsBefore(query.startsAt()) && rules.appliesToRecord(Edition.EIGHTH, query.startsAt()))) {
+                || (stream.endsBefore(query.startsAt())
+                        && rules.appliesToRecord(Level8.AN_ENDED_RUN_IS_NOT_RESUMED, query.startsAt()))) {
             stream = new MeasuredStream(query.streamId(), rule, rules, holdsOf(query.streamId()), scope);
             streams.put(new Run(query.streamId(), query.startsAt()), stream);
         }
@@ -166,7 +170,7 @@ public final class TwoClockShard implements WindowShard {
     @Override
     public void changeRule(long queryId, long time, byte[] encodedPlan) {
         QueryPlan plan = StoredPlan.decode(encodedPlan).plan();
-        boolean keepsHolds = rules.appliesToClose(Edition.SEVENTH, time);
+        boolean keepsHolds = rules.appliesToClose(Level7.REPLACED_ALARMS_KEEP_THEIR_COUNTDOWNS, time);
         order(queryId, time, shard -> shard.changeRule(queryId, (QueryPlan.Alarm) plan, keepsHolds));
     }
 
@@ -183,7 +187,9 @@ public final class TwoClockShard implements WindowShard {
     /** A watermark on the data closes windows inside an epoch, so there an order must come at its own tick. */
     private void order(long queryId, long time, Consumer<Shard> action) {
         MeasuredStream stream = streamsByQuery.get(queryId);
-        if (stream != null && stream.followsData() && rules.appliesToClose(Edition.THIRD, time)) {
+        if (stream != null
+                && stream.followsData()
+                && rules.appliesToClose(Level3.ORDERS_COME_AT_THEIR_OWN_TICKS, time)) {
             stream.orderAt(time, action);
         } else {
             orders.add(new Order(queryId, lane.epochStart(time), action));

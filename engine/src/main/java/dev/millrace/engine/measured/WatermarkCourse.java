@@ -1,8 +1,9 @@
 package dev.millrace.engine.measured;
 
-import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Holds;
 import dev.millrace.engine.time.RuleChange;
+import dev.millrace.engine.time.rules.Level3;
+import dev.millrace.engine.time.rules.Level6;
 import dev.millrace.records.Watermark;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -47,7 +48,7 @@ final class WatermarkCourse {
 
     /** For one that follows the data. */
     void beginMove(long to, long time) {
-        joinedThrough = rules.appliesToClose(Edition.THIRD, time) ? to : 0;
+        joinedThrough = rules.appliesToClose(Level3.WINDOWS_OF_ONE_MOVE_CLOSE_TOGETHER, time) ? to : 0;
     }
 
     /** How far the windows go that close at the same moment as the one with this end. */
@@ -57,7 +58,9 @@ final class WatermarkCourse {
         }
         long time = timeThatCloses(end);
         long last = time - rule.delayMs();
-        boolean joins = hasAllKeys || rules.appliesToClose(Edition.SIXTH, time) || last - end > SLICES_JOIN_MS;
-        return joins && rules.appliesToClose(Edition.THIRD, time) ? last : end;
+        boolean joins = hasAllKeys
+                || rules.appliesToClose(Level6.SLICES_CLOSE_WINDOWS_TOGETHER, time)
+                || last - end > SLICES_JOIN_MS;
+        return joins && rules.appliesToClose(Level3.WINDOWS_OF_ONE_MOVE_CLOSE_TOGETHER, time) ? last : end;
     }
 }

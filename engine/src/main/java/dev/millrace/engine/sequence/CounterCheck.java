@@ -88,7 +88,7 @@ final class CounterCheck {
     }
 
     /** Follows the reading that the counter has just taken. */
-    boolean passes(Counter counter, Step step, double level, long stepMs, boolean isEighth) {
+    boolean passes(Counter counter, Step step, double level, long stepMs, boolean doubtsJumps) {
         Move move = counter.move();
         double change = level - lastLevel;
         lastLevel = level;
@@ -98,10 +98,10 @@ final class CounterCheck {
             Rise rise = new Rise(level - counter.base(), stepMs);
             largest = largest.orLarger(latest);
             boolean makesGood = fallen > 0 && rise.size >= fallen && rise.size > largest.size;
-            boolean isExcused = !isEighth && hasRested && rise.size <= JUMP_AFTER_REST * Math.abs(counter.base());
+            boolean isExcused = !doubtsJumps && hasRested && rise.size <= JUMP_AFTER_REST * Math.abs(counter.base());
             boolean isPlain = !makesGood && (!rise.isJumpFrom(largest) || isExcused);
             fallen = makesGood ? 0 : fallen;
-            learn(isPlain || !isEighth ? rise : doubt(rise));
+            learn(isPlain || !doubtsJumps ? rise : doubt(rise));
             return isPlain;
         } else if (move == Move.DIP || (move == Move.RISE && step == Step.SURE)) {
             hasRested |= stepMs > 0 && !isStuck;

@@ -11,7 +11,7 @@ import dev.millrace.engine.alarm.KeyFormat;
 import dev.millrace.engine.alarm.Readings;
 import dev.millrace.engine.alarm.Surroundings;
 import dev.millrace.engine.alarm.WatermarkMoves;
-import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.rules.Level7;
 import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.ColumnVector;
@@ -105,7 +105,7 @@ public final class LatestRows implements Alarm {
     public boolean take(Readings readings) {
         int before = keyCount();
         long end = readings.end();
-        boolean tells = log.rules().appliesToClose(Edition.SEVENTH, end);
+        boolean tells = log.rules().appliesToClose(Level7.LATEST_ROWS_DOUBT_FUTURE_STAMPS, end);
         boolean doubts = tells && timeOfRecord.type() == ColumnType.TIMESTAMP;
         long possible = doubts && clock != null ? end - 1 + maxAheadMs : Long.MAX_VALUE;
         long believed = !doubts ? Long.MAX_VALUE : clock != null ? clock.horizon(end) : end + USUAL_LEAD_MS;

@@ -97,7 +97,7 @@ public class Lookbacks extends KeptByKey {
 
     /** Before the eighth edition, a plan with no {@link CounterCheck} marked only the steps that it could not know. */
     final boolean isUnusual(Counter counter, long end) {
-        return !counter.roseAsUsual() && doubts.followsEighth(end);
+        return !counter.roseAsUsual() && doubts.doubtsWhatItMayHaveMissed(end);
     }
 
     final Counter counterOf(ColumnVector values) {

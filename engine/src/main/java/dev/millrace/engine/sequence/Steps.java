@@ -242,7 +242,7 @@ public final class Steps extends Lookbacks {
             check.read(in);
             step = counter.advance(
                     values, position, check.deepestDipTo(level, values.type), doubts.weighsResets(readings.end()));
-            hasCause = !check.passes(counter, step, level, stepMs, doubts.followsEighth(readings.end()));
+            hasCause = !check.passes(counter, step, level, stepMs, doubts.doubtsWhatItMayHaveMissed(readings.end()));
         }
         bytes.truncate(0);
         counter.write(bytes.putUnsigned(stamp + 1)

@@ -1,5 +1,6 @@
 package dev.millrace.engine.time;
 
+import dev.millrace.engine.time.rules.NewRule;
 import java.util.Arrays;
 
 /**
@@ -24,21 +25,21 @@ public final class RuleChange {
     }
 
     @SuppressWarnings("EnumOrdinal")
-    public long time(Edition edition) {
+    public long time(NewRule rule) {
         long time = Long.MIN_VALUE;
-        for (int each = 0; each <= edition.ordinal(); each++) {
+        for (int each = 0; each <= rule.edition().ordinal(); each++) {
             time = Math.max(time, times[each]);
         }
         return time;
     }
 
-    /** Whether the edition's rules hold for a record that was accepted at this instant. */
-    public boolean appliesToRecord(Edition edition, long acceptedAt) {
-        return acceptedAt >= time(edition);
+    /** Whether the rule holds for a record that was accepted at this instant. */
+    public boolean appliesToRecord(NewRule rule, long acceptedAt) {
+        return acceptedAt >= time(rule);
     }
 
-    /** Whether they hold for a window, or a timer, that the log closes on reaching this time. */
-    public boolean appliesToClose(Edition edition, long closedAt) {
-        return closedAt > time(edition);
+    /** Whether it holds for a window, or a timer, that the log closes on reaching this time. */
+    public boolean appliesToClose(NewRule rule, long closedAt) {
+        return closedAt > time(rule);
     }
 }

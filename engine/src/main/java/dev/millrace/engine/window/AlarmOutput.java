@@ -1,7 +1,7 @@
 package dev.millrace.engine.window;
 
 import dev.millrace.engine.alarm.Changes;
-import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.rules.Level5;
 
 /** Adds alarms' changes to their shard's results, with a mark or a loss wherever missing rows could have altered them. */
 final class AlarmOutput {
@@ -44,7 +44,8 @@ final class AlarmOutput {
     /** Unlike a hold, a delay reaches back to before its stall was known. */
     boolean holdsRowsUpAt(int streamId, long end) {
         return clocks.of(streamId).holdsRowsUpAt(end)
-                || (results.rules.appliesToClose(Edition.FIFTH, end) && results.delays.overlap(streamId, end - 1, end));
+                || (results.rules.appliesToClose(Level5.DELAYS_REACH_ALARMS_ON_RECORDS, end)
+                        && results.delays.overlap(streamId, end - 1, end));
     }
 
     /** A change inside an outage rests on rows from before it, so its window spans the ends of those that have waited. */

@@ -16,9 +16,11 @@ import dev.millrace.engine.alarm.Readings;
 import dev.millrace.engine.alarm.Surroundings;
 import dev.millrace.engine.pattern.PatternWorkspace;
 import dev.millrace.engine.sequence.LatestRows;
-import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Holds;
+import dev.millrace.engine.time.rules.Level2;
+import dev.millrace.engine.time.rules.Level3;
+import dev.millrace.engine.time.rules.Level8;
 import dev.millrace.records.Watermark;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
@@ -249,7 +251,7 @@ final class Alarms {
     }
 
     void markLoss(int streamId, Gap accepted) {
-        if (results.rules.appliesToRecord(Edition.EIGHTH, accepted.to())) {
+        if (results.rules.appliesToRecord(Level8.COUNTDOWNS_LEARN_OF_LOSSES, accepted.to())) {
             clocks.of(streamId).moves().losses.add(accepted);
         }
     }
@@ -295,7 +297,7 @@ final class Alarms {
     /** It is noted even with no alarm to wait for it, since one may be created before the next move. */
     void moveWatermark(int streamId, long time, long watermark, long closedThrough) {
         StreamClocks.Clock stream = clocks.of(streamId);
-        if (!stream.alarms().isEmpty() || results.rules.appliesToClose(Edition.THIRD, time)) {
+        if (!stream.alarms().isEmpty() || results.rules.appliesToClose(Level3.NEW_ALARMS_KNOW_THE_LAST_MOVE, time)) {
             stream.moves().passTime(closedThrough);
             stream.moves().add(time, watermark);
             stream.alarms().forEach(this::resetTimer);
@@ -315,7 +317,7 @@ final class Alarms {
             return;
         }
         OptionalInt stampColumn = readers.get(0).stampColumn;
-        if (stampColumn.isPresent() && results.rules.appliesToClose(Edition.SECOND, end)) {
+        if (stampColumn.isPresent() && results.rules.appliesToClose(Level2.READINGS_GO_BY_THEIR_STAMPS, end)) {
             rows.sortByTime(stampColumn.getAsInt());
         }
         // Alarms that read the same columns have different blocks if they have more or fewer of them for a key.
@@ -357,7 +359,7 @@ final class Alarms {
                 // The order came before this window closed, so the window may raise the key again.
                 if (alarm.handling != null
                         && alarm.handling.clearsAny()
-                        && results.rules.appliesToClose(Edition.THIRD, query.nextEnd)) {
+                        && results.rules.appliesToClose(Level3.A_CLEAR_COMES_BEFORE_ITS_WINDOW, query.nextEnd)) {
                     alarm.handling.clear(alarm.keys, query.nextEnd);
                     closeSoon(alarm);
                 }

@@ -2,10 +2,11 @@ package dev.millrace.engine.window;
 
 import dev.millrace.engine.alarm.Alarm;
 import dev.millrace.engine.alarm.Outages;
-import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Holds;
 import dev.millrace.engine.time.RuleChange;
+import dev.millrace.engine.time.rules.Level3;
+import dev.millrace.engine.time.rules.Level8;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 
@@ -37,7 +38,7 @@ final class Blindness {
 
     /** The next result that may have to tell of a loss. */
     long nextEnd() {
-        long after = Math.max(judgedThrough, rules.time(Edition.THIRD));
+        long after = Math.max(judgedThrough, rules.time(Level3.BLIND_ALARMS_TELL_OF_A_LOSS));
         if (after >= spells.lastUntil()) {
             return Alarm.NEVER;
         }
@@ -48,7 +49,7 @@ final class Blindness {
     }
 
     boolean isBlindAt(long end) {
-        return spells.isHeldAt(end) && rules.appliesToClose(Edition.THIRD, end);
+        return spells.isHeldAt(end) && rules.appliesToClose(Level3.BLIND_ALARMS_TELL_OF_A_LOSS, end);
     }
 
     /** For a result with no changes. The seconds inside a stall are told as one, after it. */
@@ -57,12 +58,14 @@ final class Blindness {
     }
 
     long lossStart(long end) {
-        return Math.max(Math.max(toldThrough, rules.time(Edition.THIRD)), outages.startOfGapAt(end - SECOND));
+        return Math.max(
+                Math.max(toldThrough, rules.time(Level3.BLIND_ALARMS_TELL_OF_A_LOSS)),
+                outages.startOfGapAt(end - SECOND));
     }
 
     void onResult(long end, boolean wasGiven) {
         judgedThrough = end;
-        if (wasGiven && rules.appliesToClose(Edition.THIRD, end)) {
+        if (wasGiven && rules.appliesToClose(Level3.BLIND_ALARMS_TELL_OF_A_LOSS, end)) {
             toldThrough = end;
             blindAt = isBlindAt(end) ? end : blindAt;
         }
@@ -70,7 +73,7 @@ final class Blindness {
 
     /** Lost records are told of too, and no line may cover another. */
     void onLossTold(long end) {
-        if (rules.appliesToClose(Edition.EIGHTH, end)) {
+        if (rules.appliesToClose(Level8.AN_ALARMS_LOST_LINES_NEVER_OVERLAP, end)) {
             toldThrough = Math.max(toldThrough, end);
         }
     }

@@ -4,9 +4,9 @@ import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.alarm.Alarm;
 import dev.millrace.engine.alarm.Outages;
 import dev.millrace.engine.alarm.Surroundings;
-import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.RuleChange;
 import dev.millrace.engine.time.WindowGrid;
+import dev.millrace.engine.time.rules.Level6;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 
@@ -39,7 +39,8 @@ final class DoubtedWindows {
 
     /** No window that ends before this has to be told. Those that end by {@code closedThrough} are over. */
     long nextEnd(long closedThrough) {
-        long after = Math.max(Math.max(judgedThrough, closedThrough), results.rules.time(Edition.SIXTH));
+        long after =
+                Math.max(Math.max(judgedThrough, closedThrough), results.rules.time(Level6.DOUBTED_WINDOWS_ARE_TOLD));
         if (after == RuleChange.NOT_YET) {
             return Alarm.NEVER;
         }
@@ -90,7 +91,7 @@ final class DoubtedWindows {
 
     private boolean isJudged(long end) {
         return grid.startOf(end) >= completeFrom
-                ? results.rules.appliesToClose(Edition.SIXTH, end)
+                ? results.rules.appliesToClose(Level6.DOUBTED_WINDOWS_ARE_TOLD, end)
                 : end > startsAt && Surroundings.judgesPartialWindows(results.rules, end);
     }
 

@@ -7,6 +7,7 @@ import dev.millrace.engine.group.SlidingGroups;
 import dev.millrace.engine.group.ValueGroups;
 import dev.millrace.engine.group.WindowGroups;
 import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.rules.Level9;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
@@ -79,7 +80,7 @@ final class KeptValues {
 
     /** Merges a body from just after its layout, before the fine groups take it. Returns whether those are still needed. */
     boolean merge(Bytes body, long time, long queryStart, @Nullable SlidingGroups fine) {
-        if (!commons.results.rules.appliesToRecord(Edition.NINTH, time) && all().isEmpty()) {
+        if (!commons.results.rules.appliesToRecord(Level9.VALUES_ARE_KEPT_BY_GROUP, time) && all().isEmpty()) {
             return true;
         }
         Grids.Edges edges = fold.grids().at(time);

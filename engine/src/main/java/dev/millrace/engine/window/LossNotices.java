@@ -1,8 +1,9 @@
 package dev.millrace.engine.window;
 
-import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.WindowGrid;
+import dev.millrace.engine.time.rules.Level5;
+import dev.millrace.engine.time.rules.Level6;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -80,7 +81,9 @@ final class LossNotices {
 
     private Pending joining(Pending pending, long joinedEnd) {
         long nextEnd = Math.max(pending.nextEnd, joinedEnd);
-        long firstEnd = results.rules.appliesToClose(Edition.SIXTH, nextEnd) ? pending.firstEnd : nextEnd;
+        long firstEnd = results.rules.appliesToClose(Level6.JOINED_LOSSES_KEEP_THEIR_FIRST_END, nextEnd)
+                ? pending.firstEnd
+                : nextEnd;
         return new Pending(pending.query, pending.start, firstEnd, nextEnd, pending.lastEnd);
     }
 
@@ -118,7 +121,7 @@ final class LossNotices {
         long start = grid.startOf(end);
         return end <= pending.nextEnd
                 && start >= pending.start
-                && results.rules.appliesToClose(Edition.FIFTH, end)
+                && results.rules.appliesToClose(Level5.LOSSES_GO_ON_OVER_EVEN_WINDOWS, end)
                 && grid.startOf(grid.lastEndAtOrBefore(end - 1)) < start
                 && start < grid.startOf(grid.firstEndAfter(end));
     }

@@ -7,11 +7,13 @@ import dev.millrace.engine.WindowNote;
 import dev.millrace.engine.alarm.Changes;
 import dev.millrace.engine.alarm.CloseTimes;
 import dev.millrace.engine.time.Delays;
-import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gaps;
 import dev.millrace.engine.time.MissedStamps;
 import dev.millrace.engine.time.RuleChange;
 import dev.millrace.engine.time.WeakMarks;
+import dev.millrace.engine.time.rules.Level2;
+import dev.millrace.engine.time.rules.Level8;
+import dev.millrace.engine.time.rules.Level9;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -52,7 +54,7 @@ final class Results {
     }
 
     boolean hasFixedLimits(long end) {
-        return !rules.appliesToClose(Edition.SECOND, end);
+        return !rules.appliesToClose(Level2.WINDOWS_HAVE_NO_FIXED_LIMITS, end);
     }
 
     /** Where a window's rows are written before {@link #endWindow}. */
@@ -76,7 +78,7 @@ final class Results {
         if (isOverflowing()) {
             list(query, query.nextEnd, rowCount);
         } else if (query.alarm != null) {
-            if (rules.appliesToClose(Edition.SECOND, query.nextEnd) || !hasGap(query)) {
+            if (rules.appliesToClose(Level2.ALARMS_READ_MARKED_WINDOWS, query.nextEnd) || !hasGap(query)) {
                 alarms.takeWindow(query.alarm, rows().view().slice(windowStart(), rows().size() - windowStart()));
             }
             rows().truncate(windowStart());
@@ -95,7 +97,9 @@ final class Results {
     void addChanges(StandingQuery alarm, long end, Changes changes) {
         if (changes.count() > 0) {
             long start = alarm.grid.startOf(end);
-            if (changes.hasGap() || (end - start != alarm.grid.sizeMs() && rules.appliesToClose(Edition.EIGHTH, end))) {
+            if (changes.hasGap()
+                    || (end - start != alarm.grid.sizeMs()
+                            && rules.appliesToClose(Level8.CHANGES_STATE_AN_UNEVEN_START, end))) {
                 noteOf(alarm, start, end, changes.hasGap()).write(rows());
             }
             rows().putRaw(changes.rows());
@@ -173,7 +177,7 @@ final class Results {
     }
 
     private boolean hasWeakMarks(long end) {
-        return rules.appliesToClose(Edition.NINTH, end);
+        return rules.appliesToClose(Level9.MARKS_MAY_BE_WEAK, end);
     }
 
     private static int streamOf(StandingQuery query) {

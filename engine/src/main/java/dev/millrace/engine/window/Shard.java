@@ -21,6 +21,8 @@ import dev.millrace.engine.time.Gaps;
 import dev.millrace.engine.time.Holds;
 import dev.millrace.engine.time.Landed;
 import dev.millrace.engine.time.WindowGrid;
+import dev.millrace.engine.time.rules.Level3;
+import dev.millrace.engine.time.rules.Level6;
 import dev.millrace.records.Invariants;
 import dev.millrace.records.Watermark;
 import dev.millrace.records.wire.ByteWriter;
@@ -158,7 +160,8 @@ public final class Shard {
 
     public void markLoss(int streamId, Gap accepted) {
         long epochStart = lane.epochStart(accepted.from());
-        if (closedThrough < epochStart && results.rules.appliesToRecord(Edition.SIXTH, accepted.from())) {
+        if (closedThrough < epochStart
+                && results.rules.appliesToRecord(Level6.LOSSES_ARE_TOLD_IN_ORDER, accepted.from())) {
             // An earlier loss must be told first, whether or not an advance has come between the two.
             closeThrough(epochStart);
         }
@@ -167,7 +170,7 @@ public final class Shard {
         for (StandingQuery query : queries.values()) {
             if (query.fold.identity.example().streamId() == streamId && query.startsAt < accepted.to()) {
                 if (accepted.to() - accepted.from() > 1
-                        && results.rules.appliesToRecord(Edition.THIRD, accepted.to())) {
+                        && results.rules.appliesToRecord(Level3.LONG_LOSSES_ARE_TOLD_WHOLE, accepted.to())) {
                     // Only a backfill starts inside a loss.
                     results.losses.addJoining(
                             query, Math.max(accepted.from(), query.startsAt), accepted.to() - 1, accepted.to() - 1);

@@ -1,8 +1,8 @@
 package dev.millrace.engine.window;
 
 import dev.millrace.engine.alarm.Changes;
-import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.RuleChange;
+import dev.millrace.engine.time.rules.Level2;
 import dev.millrace.records.Limits;
 
 /**
@@ -26,7 +26,7 @@ public record WindowLimits(int rows, int groups, int groupSlides, int alarmBytes
 
     /** Those that hold for what closes at this time. */
     public WindowLimits at(long closedAt, RuleChange rules) {
-        return rules.appliesToClose(Edition.SECOND, closedAt) ? NONE : this;
+        return rules.appliesToClose(Level2.WINDOWS_HAVE_NO_FIXED_LIMITS, closedAt) ? NONE : this;
     }
 
     String tooManyRows() {

@@ -18,7 +18,7 @@ import dev.millrace.cluster.ticks.TickLink;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Topology;
-import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.rules.Level8;
 import dev.millrace.records.Ack;
 import dev.millrace.records.Condition;
 import dev.millrace.records.ErrorCode;
@@ -111,7 +111,7 @@ public final class Entrance {
         ProducerNumber number = request.number();
         if (number != null
                 && number.condition() instanceof Condition.Lost
-                && !ticks.view().follows(Edition.EIGHTH)) {
+                && !ticks.view().follows(Level8.PRODUCERS_CAN_TELL_OF_A_LOSS)) {
             reply.completeExceptionally(
                     ticks.view().time() == 0
                             ? new MillraceException(ErrorCode.UNAVAILABLE, "this node is starting; nothing was applied")

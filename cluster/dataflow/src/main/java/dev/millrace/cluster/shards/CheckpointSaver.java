@@ -11,7 +11,7 @@ import dev.millrace.cluster.view.Outcome;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.ShardMap;
 import dev.millrace.cluster.view.Submission;
-import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.rules.Level8;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -83,7 +83,7 @@ final class CheckpointSaver {
         if (!lowering
                 && !isBusy()
                 && checkpointedThrough <= time
-                && ticks.view().follows(Edition.EIGHTH)) {
+                && ticks.view().follows(Level8.FLOORS_CAN_BE_LOWERED)) {
             lowering = true;
             askToLower(new Submission.LowerFloor(shard, ticks.view().shardMap().floorOf(shard), time));
         }

@@ -5,6 +5,7 @@ import dev.millrace.engine.ResultBlock;
 import dev.millrace.engine.WindowNote;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.RuleChange;
+import dev.millrace.engine.time.rules.Level6;
 import dev.millrace.records.wire.Bytes;
 import java.util.HashMap;
 import java.util.Map;
@@ -44,7 +45,7 @@ final class Handovers {
                 kept.add(results, window);
             } else if (results.rowCounts()[window] == 0
                     && note.start() < cut.lastEnd
-                    && rules.appliesToClose(Edition.SIXTH, cut.tickTime)) {
+                    && rules.appliesToClose(Level6.A_LOSS_OUTLASTS_A_HANDOVER, cut.tickTime)) {
                 // A loss that spans the handover keeps its first part.
                 kept.add(
                         results.queryIds()[window],

@@ -17,6 +17,7 @@ import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.alarm.Leans;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
+import dev.millrace.engine.time.rules.Level5;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -303,7 +304,8 @@ final class TickReader {
             } else if (change instanceof Change.TimeBent bent) {
                 windows.markWindows(bent.span());
             } else if (change instanceof Change.RowsDelayed delayed
-                    && (shard.lane().hasWindows() || tick.time() >= ticks.view().rulesChangedAt(Edition.FIFTH))) {
+                    && (shard.lane().hasWindows()
+                            || tick.time() >= ticks.view().rulesChangedAt(Level5.DELAYS_REACH_ALARMS_ON_RECORDS))) {
                 windows.markDelay(delayed);
             } else if (change instanceof Change.DelaysLanded landed) {
                 windows.noteLanded(landed.streamId(), landed.delays());

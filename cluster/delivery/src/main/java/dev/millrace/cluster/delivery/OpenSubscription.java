@@ -7,7 +7,7 @@ import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Lives;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.engine.WindowNote;
-import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.rules.Level6;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.wire.Bytes;
@@ -216,7 +216,9 @@ final class OpenSubscription implements Subscription {
         gap |= isForUser
                 && start < view.derived().doubtedBefore(life.registration().streamId());
         if (rowCount == 0) {
-            if (start <= 0 && life.measured() != null && first.place() > view.rulesChangedAt(Edition.SIXTH)) {
+            if (start <= 0
+                    && life.measured() != null
+                    && first.place() > view.rulesChangedAt(Level6.LOST_LINES_BEGIN_WITH_THEIR_QUERY)) {
                 // The loss came before its shard knew the stream's watermark.
                 start = Math.max(start, life.givesEndsAfter() - life.sizeMs());
             }

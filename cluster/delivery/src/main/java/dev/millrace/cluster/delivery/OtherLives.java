@@ -7,9 +7,9 @@ import dev.millrace.cluster.view.Lives;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.RootClocks;
 import dev.millrace.cluster.view.WindowClock;
-import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.WindowGrid;
+import dev.millrace.engine.time.rules.Level8;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -45,7 +45,7 @@ final class OtherLives {
     /** Whether such a cursor may have passed over late notices too. Those can concern any later window, since a stamp can be far ahead. */
     static boolean passesNotices(Start start, ClusterView view) {
         long noticed = Objects.requireNonNullElse(start.cursor().noticesAfter(), 0L);
-        return view.follows(Edition.EIGHTH)
+        return view.follows(Level8.CURSORS_OF_OTHER_LIVES_MAY_PASS_NOTICES)
                 && start.lives().stream()
                         .anyMatch(life -> !Start.isOf(start.cursor(), life)
                                 && noticed > life.givesAfter()

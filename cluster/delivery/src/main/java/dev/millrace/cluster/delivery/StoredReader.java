@@ -16,7 +16,6 @@ import dev.millrace.cluster.view.Stay;
 import dev.millrace.engine.BlockBuilder;
 import dev.millrace.engine.ResultBlock;
 import dev.millrace.engine.Twin;
-import dev.millrace.engine.time.Edition;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.wire.Bytes;
@@ -84,8 +83,7 @@ final class StoredReader {
                 onError.accept(purged);
             }
         };
-        boolean skims = view.follows(Edition.EIGHTH)
-                && bookmarks.stream().anyMatch(each -> each.skim().through() > each.place());
+        boolean skims = bookmarks.stream().anyMatch(each -> each.skim().through() > each.place());
         ask(
                 shard,
                 request.start(),

@@ -9,9 +9,9 @@ import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.ShardMap;
 import dev.millrace.cluster.view.Stay;
 import dev.millrace.engine.QueryStop;
-import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.WindowGrid;
+import dev.millrace.engine.time.rules.Level6;
 import dev.millrace.records.Notice;
 import java.util.List;
 import java.util.Objects;
@@ -220,7 +220,8 @@ final class Track implements Reading, CatalogFollower {
         if ((join == null && lastEnd > life.givesEndsAfter())
                 || lastEnd == 0
                 || parts.stream().anyMatch(part -> part.window().rowCount() > 0)
-                || parts.get(0).window().place() <= subscription.view().rulesChangedAt(Edition.SIXTH)) {
+                || parts.get(0).window().place()
+                        <= subscription.view().rulesChangedAt(Level6.LOST_LINES_BEGIN_WITH_THEIR_QUERY)) {
             return Long.MIN_VALUE;
         }
         WindowGrid grid = WindowGrid.of(life.registration().plan());

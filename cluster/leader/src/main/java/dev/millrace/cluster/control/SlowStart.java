@@ -12,7 +12,7 @@ import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.engine.Engine;
-import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.rules.Level9;
 import dev.millrace.records.Watermark;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -137,13 +137,13 @@ final class SlowStart {
         Watermark rule = stream == null || stream.schema().isDerived()
                 ? null
                 : stream.schema().watermark();
-        return rule != null && rule.followsData() && view.follows(Edition.NINTH);
+        return rule != null && rule.followsData() && view.follows(Level9.STREAMS_START_SLOWLY);
     }
 
     private Ramp newRamp(int streamId) {
         Ramp ramp = new Ramp();
         if (view.nextOffset(streamId) > 0) {
-            ramp.unboundedUntil = Math.max(leadsSince, view.rulesChangedAt(Edition.NINTH)) + LEARNING_MS;
+            ramp.unboundedUntil = Math.max(leadsSince, view.rulesChangedAt(Level9.STREAMS_START_SLOWLY)) + LEARNING_MS;
         }
         return ramp;
     }

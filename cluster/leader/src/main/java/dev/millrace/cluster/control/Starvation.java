@@ -7,7 +7,7 @@ import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Tick;
-import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.rules.Level9;
 import java.util.OptionalLong;
 
 /**
@@ -46,7 +46,7 @@ public final class Starvation implements Ticks.Listener {
     /** Call it before the tick gives the forks their work. */
     @Override
     public void onTick(Tick tick) {
-        if (view.shardMap().forks().isEmpty() || !view.follows(Edition.NINTH)) {
+        if (view.shardMap().forks().isEmpty() || !view.follows(Level9.STARVED_FORKS_ARE_HELPED)) {
             return;
         }
         long nowMs = clock.steadyMs();

@@ -5,7 +5,7 @@ import dev.millrace.cluster.sequencer.watermarks.SourceWait;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.WindowClock;
-import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.rules.Level9;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +30,7 @@ final class WatermarkWaits {
 
     /** Until the ninth edition, only a hold can be cut, and no rows can be refused. */
     boolean boundEveryWait() {
-        return view.follows(Edition.NINTH);
+        return view.follows(Level9.EVERY_WAIT_OF_A_WATERMARK_IS_BOUNDED);
     }
 
     /** The start of the stream's hold, or the view's time if it is in none. */

@@ -13,7 +13,7 @@ import dev.millrace.cluster.view.ShardMap;
 import dev.millrace.cluster.view.Stay;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.engine.FoldCost;
-import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.rules.Level8;
 import dev.millrace.records.wire.Bytes;
 import java.util.Arrays;
 import java.util.List;
@@ -212,7 +212,7 @@ public final class PlacementController {
     }
 
     private boolean mayWithdraw(QueryInfo query) {
-        return query.isMove() && !query.isDropped() && view.follows(Edition.EIGHTH);
+        return query.isMove() && !query.isDropped() && view.follows(Level8.MOVES_CAN_BE_WITHDRAWN);
     }
 
     /** A registration that was handed over counts once its name is dropped. */

@@ -12,7 +12,8 @@ import dev.millrace.cluster.view.UpgradeReplay;
 import dev.millrace.engine.Engine;
 import dev.millrace.engine.KeyRange;
 import dev.millrace.engine.QueryStop;
-import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.rules.Level2;
+import dev.millrace.engine.time.rules.Level5;
 import dev.millrace.records.wire.Bytes;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -74,7 +75,7 @@ public final class SplitRule {
 
     /** A load of 1 stands for a step that failed before anything could be measured. */
     private static String forMemory(long bytes, ClusterView view) {
-        String cause = bytes == 1 && view.follows(Edition.FIFTH)
+        String cause = bytes == 1 && view.follows(Level5.STOPS_NAME_A_FULL_HEAP)
                 ? "the heap has had no room for its windows, time after time"
                 : "one step of it takes " + bytes + " bytes or more, which no node has room for";
         return cause
@@ -175,7 +176,7 @@ public final class SplitRule {
     /** Before this release's rules a query's fixed limits still hold, and they count all its keys. */
     private List<Child> slices(List<QueryInfo> queries, int room) {
         if (request.keyBounds().isEmpty()
-                || map.floorOf(parent) < view.rulesChangedAt(Edition.SECOND)
+                || map.floorOf(parent) < view.rulesChangedAt(Level2.WINDOWS_HAVE_NO_FIXED_LIMITS)
                 || !queries.stream()
                         .allMatch(
                                 query -> Engine.splitsByKey(query.registration().wholePlan()))) {

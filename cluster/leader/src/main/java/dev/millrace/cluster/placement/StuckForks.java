@@ -6,7 +6,7 @@ import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Fork;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.ShardMap;
-import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.rules.Level8;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -83,7 +83,7 @@ final class StuckForks {
     Optional<Change> unloggedConsent(ShardId fork) {
         Standstill standstill = standstills.get(fork);
         return standstill != null
-                        && view.follows(Edition.EIGHTH)
+                        && view.follows(Level8.CONSENT_FOR_A_FORK_IS_LOGGED)
                         && view.losses().isAcceptedAfter(standstill.toldAt)
                         && !hasLoggedConsent(fork, standstill)
                 ? Optional.of(new Change.StuckForkAccepted(fork, standstill.through, standstill.floor))

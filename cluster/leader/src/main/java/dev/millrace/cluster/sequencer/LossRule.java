@@ -11,8 +11,12 @@ import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.engine.QueryStop;
-import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
+import dev.millrace.engine.time.rules.Level3;
+import dev.millrace.engine.time.rules.Level5;
+import dev.millrace.engine.time.rules.Level6;
+import dev.millrace.engine.time.rules.Level7;
+import dev.millrace.engine.time.rules.NewRule;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -37,7 +41,7 @@ final class LossRule {
 
     void accept() {
         make.accept(new Change.LossAccepted(view.tickIndex()));
-        if (view.follows(Edition.THIRD)) {
+        if (view.follows(Level3.CONSENT_HAS_A_TIME)) {
             make.accept(new Change.LossAcceptedAt(view.time()));
         }
     }
@@ -52,21 +56,23 @@ final class LossRule {
 
     /** Comes before the tick admits anyone. The lost ticks may have admitted starts, whose batches are on disks under their ids. */
     void nameLostEnd(Proposal proposal) {
-        boolean isFifth = followsOrBegins(Edition.FIFTH, proposal);
+        boolean skipsByTime = followsOrBegins(Level5.LOST_STARTS_ARE_SKIPPED_BY_TIME, proposal);
         for (Decision decision : proposal.decisions()) {
             if (decision instanceof Decision.Make made
                     && made.change() instanceof Change.TailLost lost
-                    && (isFifth || view.follows(Edition.THIRD))) {
-                if (isFifth) {
+                    && (skipsByTime || view.follows(Level3.A_LOST_END_IS_NAMED))) {
+                if (skipsByTime) {
                     origins.skipIncarnationsAt(view.time());
                 } else {
                     origins.skipIncarnations();
                 }
                 make.accept(new Change.LossNamed(null, lost.since(), view.time(), view.tickIndex(), new long[0]));
-                if (view.follows(Edition.SEVENTH) && committedTime > 0 && committedTime < lost.since()) {
+                if (view.follows(Level7.A_LOST_END_IS_TOLD_FROM_THE_LAST_COMMIT)
+                        && committedTime > 0
+                        && committedTime < lost.since()) {
                     make.accept(new Change.LossToldFrom(view.time(), committedTime));
                 }
-                if (followsOrBegins(Edition.SIXTH, proposal)) {
+                if (followsOrBegins(Level6.A_LOST_END_IS_AUDITED, proposal)) {
                     audit.addLostEnd(lost.since(), view.time());
                 }
             }
@@ -74,8 +80,8 @@ final class LossRule {
     }
 
     /** A backup may be older than any of the editions, which then begin later in this tick. */
-    private boolean followsOrBegins(Edition edition, Proposal proposal) {
-        return view.follows(edition) || proposal.decisions().contains(new Decision.BeginEdition(edition));
+    private boolean followsOrBegins(NewRule rule, Proposal proposal) {
+        return view.follows(rule) || proposal.decisions().contains(new Decision.BeginEdition(rule.edition()));
     }
 
     /** Passes over any request that is not about a loss. */

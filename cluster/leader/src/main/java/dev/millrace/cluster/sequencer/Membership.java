@@ -8,7 +8,8 @@ import dev.millrace.cluster.view.Outcome;
 import dev.millrace.cluster.view.Racks;
 import dev.millrace.cluster.view.Redundancy;
 import dev.millrace.cluster.view.Submission;
-import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.rules.Level3;
+import dev.millrace.engine.time.rules.Level8;
 import dev.millrace.records.ErrorCode;
 import java.util.List;
 import java.util.function.Consumer;
@@ -37,7 +38,7 @@ final class Membership {
         // The operator has already given up all that a member had if it is written off.
         if (previous != null
                 && !view.isWrittenOff(previous)
-                && view.follows(Edition.EIGHTH)
+                && view.follows(Level8.A_RESTART_ENDS_CONSENT)
                 && view.lossAcceptedThrough() > 0) {
             changes.accept(new Change.ConsentEnded());
         }
@@ -84,7 +85,7 @@ final class Membership {
             return new Outcome.Refused(ErrorCode.BAD_REQUEST, set.address() + " is the only active node");
         }
         change(set.standing() == Member.Standing.LOST ? asLost(member) : member.with(set.standing(), member.up()));
-        if (set.standing() == Member.Standing.LOST && view.follows(Edition.THIRD)) {
+        if (set.standing() == Member.Standing.LOST && view.follows(Level3.DECLARED_LOSSES_ARE_LOGGED)) {
             changes.accept(new Change.DeclaredLost(member.id(), view.tickIndex()));
         }
         return new Outcome.Done();
@@ -120,7 +121,7 @@ final class Membership {
 
     /** An operator who has retired a node may wipe it at any time, so it must get no copies or vote just because it has booted. */
     private Member asLost(Member member) {
-        boolean staysRetired = view.follows(Edition.EIGHTH)
+        boolean staysRetired = view.follows(Level8.RETIRED_NODES_STAY_RETIRED)
                 && (member.standing() == Member.Standing.DRAINING
                         || member.standing() == Member.Standing.LOST_WHILE_DRAINING);
         return member.with(staysRetired ? Member.Standing.LOST_WHILE_DRAINING : Member.Standing.LOST, false);

@@ -3,7 +3,7 @@ package dev.millrace.cluster.sequencer;
 import dev.millrace.cluster.sequencer.commands.Decision;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
-import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.rules.Level8;
 import java.util.Optional;
 
 /** Fits what is remembered of line protocol to the leader's heap. */
@@ -22,7 +22,7 @@ final class PointsRoom {
         long roomBytes = bytesIn(mostCatalogBytes);
         int step = pointBytes > roomBytes ? 1 : pointBytes < roomBytes / 4 ? -1 : 0;
         int halvings = Math.max(0, Math.min(MOST_HALVINGS, view.pointHalvings() + step));
-        return halvings != view.pointHalvings() && view.follows(Edition.EIGHTH)
+        return halvings != view.pointHalvings() && view.follows(Level8.REMEMBERED_POINTS_FIT_THE_MEMORY)
                 ? Optional.of(new Decision.Make(new Change.PointsLimited(halvings)))
                 : Optional.empty();
     }

@@ -25,7 +25,7 @@ import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.cluster.view.Tick;
-import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.rules.Level9;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.records.wire.MalformedBytesException;
@@ -358,7 +358,7 @@ public final class Sequencer implements Root {
         MemoryAccount.Share catalog = environment.memory().share(MemoryUse.CATALOG);
         due.replaceAll((name, envelope) -> tableLoads.judge(envelope, time));
         state.vet(catalog::limitBytes).ifPresent(decisions::add);
-        if (state.hasLongRequest() && state.view().follows(Edition.NINTH)) {
+        if (state.hasLongRequest() && state.view().follows(Level9.INSTALMENTS_ARE_PACED_BY_COST)) {
             decisions.add(new Decision.Learning(learning.nanosEach(), (int) (100 * headway.spareShare())));
         }
         if (state.hasLongRequest()

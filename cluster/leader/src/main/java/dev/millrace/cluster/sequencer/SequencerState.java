@@ -50,8 +50,13 @@ import dev.millrace.cluster.view.Submission;
 import dev.millrace.cluster.view.Tick;
 import dev.millrace.cluster.view.TickBatch;
 import dev.millrace.engine.QueryStop;
-import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
+import dev.millrace.engine.time.rules.Level2;
+import dev.millrace.engine.time.rules.Level3;
+import dev.millrace.engine.time.rules.Level5;
+import dev.millrace.engine.time.rules.Level7;
+import dev.millrace.engine.time.rules.Level8;
+import dev.millrace.engine.time.rules.Level9;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
 import dev.millrace.records.ProducerNumber;
@@ -284,7 +289,10 @@ public final class SequencerState {
         registry.watermarks().move(lastTime, time, this::make);
         derived.move(changes, lastTime);
         carryOut(others, inInstalments, proposal.decisions(), receipts);
-        applyInstalments(!batches.isEmpty() && view.follows(Edition.SEVENTH), proposal.decisions(), receipts);
+        applyInstalments(
+                !batches.isEmpty() && view.follows(Level7.INSTALMENTS_MAKE_WAY_FOR_RECORDS),
+                proposal.decisions(),
+                receipts);
         gathering.age(time, instalments.areUnderWay());
         Lookalikes.splitOff(changes, view, this::split);
         lossRule.nameLostEnd(proposal);
@@ -292,7 +300,7 @@ public final class SequencerState {
         registry.finishMoves(lastTime, this::make);
         derived.dropUnread(changes);
         registry.expireStagedTables(lastTime, this::make);
-        if (view.follows(Edition.NINTH)) {
+        if (view.follows(Level9.IDLE_PRODUCERS_ARE_RETIRED)) {
             producers.retireIdle(time, view.running());
         } else {
             producers.forgetIdle(time, view.running());
@@ -365,7 +373,8 @@ public final class SequencerState {
         if (skip != null) {
             make(new Change.TimeUncounted(skip));
         }
-        if ((skip != null || outOfStep.kind() == Decision.OutOfStep.Kind.UNTIMED) && view.follows(Edition.EIGHTH)) {
+        if ((skip != null || outOfStep.kind() == Decision.OutOfStep.Kind.UNTIMED)
+                && view.follows(Level8.THE_LOG_TELLS_WHEN_IT_RESUMES)) {
             make(new Change.LogResumed(span));
         }
     }
@@ -381,9 +390,9 @@ public final class SequencerState {
     /** A DROP in the log of release 0.1.0 must be replayed whole. */
     private boolean isLong(Submission submission) {
         return Instalments.areIn(submission)
-                || (view.follows(Edition.FIFTH) && MixedList.isLong(submission))
-                || (view.follows(Edition.THIRD) && DropList.isLong(submission))
-                || (view.follows(Edition.SECOND) && Cascade.isLong(submission, view.catalog()));
+                || (view.follows(Level5.MIXED_REQUESTS_GO_IN_INSTALMENTS) && MixedList.isLong(submission))
+                || (view.follows(Level3.DROP_LISTS_GO_IN_INSTALMENTS) && DropList.isLong(submission))
+                || (view.follows(Level2.CASCADES_GO_IN_INSTALMENTS) && Cascade.isLong(submission, view.catalog()));
     }
 
     private void carryOut(
@@ -421,7 +430,7 @@ public final class SequencerState {
     }
 
     private Outcome.@Nullable Refused refusalIfRevoked(Submission submission) {
-        return submission instanceof OnBehalf request && view.follows(Edition.THIRD)
+        return submission instanceof OnBehalf request && view.follows(Level3.VOTERS_REFUSE_REVOKED_TOKENS)
                 ? view.tokens().refusalOf(request.caller())
                 : null;
     }
@@ -597,7 +606,9 @@ public final class SequencerState {
         ProducerNumber number = request.number();
         if (number != null) {
             // What release 0.1.0 refused must be refused again when its log is replayed.
-            int extraRoom = view.follows(Edition.SECOND) ? Limits.MORE_PRODUCERS_OF_STATEMENTS : 0;
+            int extraRoom = view.follows(Level2.STATEMENTS_HAVE_ROOM_FOR_MORE_PRODUCERS)
+                    ? Limits.MORE_PRODUCERS_OF_STATEMENTS
+                    : 0;
             ProducerTable.Lookup lookup = producers.lookUp(number, request.digest(), view.time(), extraRoom);
             if (lookup instanceof ProducerTable.Lookup.Repeat repeat) {
                 return repeat.definitions() != null
@@ -617,7 +628,7 @@ public final class SequencerState {
         boolean toBePlannedAgain =
                 outcome instanceof Outcome.Refused refused && refused.code().retryable();
         if (number != null && !toBePlannedAgain) {
-            long givenAt = view.follows(Edition.THIRD) ? view.time() : 0;
+            long givenAt = view.follows(Level3.KEPT_REPLIES_HAVE_A_TIME) ? view.time() : 0;
             producers.rememberDefinitions(number, request.digest(), view.time(), outcome, givenAt);
         }
         return outcome;
@@ -642,8 +653,9 @@ public final class SequencerState {
                 split -> registry.beginMove(
                         split.queryId(), query -> new ShardId(query.lane(), split.partition()), this::make));
         cases.on(Decision.ChangeRules.class, change -> {
-            if (!view.follows(Edition.SECOND)) {
-                make(new Change.RulesChanged(view.time()));
+            Change.RulesChanged changed = new Change.RulesChanged(view.time());
+            if (!view.follows(changed.edition())) {
+                make(changed);
             }
         });
         cases.on(Decision.BeginEdition.class, begin -> {
@@ -710,7 +722,7 @@ public final class SequencerState {
         conditions.series().onChange(change, view);
         if (change instanceof Change.NewRules rules) {
             derived.restore();
-            if (rules.edition() == Edition.SEVENTH) {
+            if (rules.edition() == Level7.OWNERS_ARE_IN_THE_VIEW.edition()) {
                 // Until now only the voters have known the owners.
                 view.owners().toChanges().forEach(this::make);
             }

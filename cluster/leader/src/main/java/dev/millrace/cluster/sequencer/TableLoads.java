@@ -10,7 +10,7 @@ import dev.millrace.cluster.view.Outcome;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.engine.table.TableSizes;
-import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.rules.Level9;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
 import dev.millrace.records.MillraceException;
@@ -112,7 +112,7 @@ final class TableLoads {
 
     /** An earlier release would pass a final refusal on even to a request that was applied before. */
     private boolean entryNodesSpareRepeats() {
-        return view.follows(Edition.NINTH);
+        return view.follows(Level9.ENTRY_NODES_SPARE_REPEATS);
     }
 
     private static List<Definition> refusal(ErrorCode code, String message) {

@@ -11,9 +11,9 @@ import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.engine.table.TableSizes;
-import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.StampSummary;
 import dev.millrace.engine.time.Stamps;
+import dev.millrace.engine.time.rules.Level8;
 import dev.millrace.records.Ack;
 import dev.millrace.records.Column;
 import dev.millrace.records.ColumnType;
@@ -169,7 +169,7 @@ final class Intake {
     private void parse(
             StreamInfo stream, RecordFormat format, Bytes body, @Nullable ProducerNumber number, Ticket ticket) {
         long now = ticks.view().time();
-        boolean sendsStamps = ticks.view().follows(Edition.EIGHTH);
+        boolean sendsStamps = ticks.view().follows(Level8.REQUESTS_CARRY_THEIR_STAMPS);
         if (body.length() <= bytesOnLoop(stream.schema(), format)) {
             parseNow(stream, format, body, number, ticket, now, sendsStamps).run();
             return;

@@ -5,7 +5,7 @@ import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
-import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.rules.Level8;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -40,7 +40,7 @@ public final class Starts {
 
     /** Whether the log has admitted every start that can have answered for these members so far. Those that are written off do not count. */
     public void areAdmitted(List<Member> members, Consumer<Boolean> then) {
-        if (!view.follows(Edition.EIGHTH)) {
+        if (!view.follows(Level8.STARTS_ARE_CHECKED_FOR_ADMISSION)) {
             then.accept(true);
             return;
         }
@@ -52,7 +52,7 @@ public final class Starts {
 
     /** Goes on once, when the log has admitted every start that answers, or when the time is up. */
     public void awaitAdmissions(long withinMs, Runnable then) {
-        if (!view.follows(Edition.EIGHTH)) {
+        if (!view.follows(Level8.STARTS_ARE_CHECKED_FOR_ADMISSION)) {
             then.run();
             return;
         }

@@ -1,7 +1,7 @@
 package dev.millrace.cluster.view;
 
-import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.WindowGrid;
+import dev.millrace.engine.time.rules.Level3;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -65,7 +65,7 @@ public final class Arrears {
 
     /** The {@code ends_at} of a query that is dropped at this time: it has had every window that had closed by the answer. */
     public long endOf(QueryInfo query) {
-        return view.follows(Edition.THIRD) && areOwedTo(query.id())
+        return view.follows(Level3.A_READERS_END_IS_LOGGED) && areOwedTo(query.id())
                 ? Math.max(query.startsAt(), roots.of(query).lastTimeBefore(awaitedEnd(query), time, view))
                 : time;
     }

@@ -1,6 +1,6 @@
 package dev.millrace.cluster.view;
 
-import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.rules.Level3;
 import dev.millrace.records.wire.Codec;
 import java.util.List;
 
@@ -33,6 +33,6 @@ public final class Chain {
     }
 
     private static boolean begins(Change change) {
-        return change instanceof Change.EditionBegun begun && begun.edition() == Edition.THIRD;
+        return change instanceof Change.EditionBegun begun && begun.edition() == Level3.TICKS_ARE_CHAINED.edition();
     }
 }

@@ -3,6 +3,10 @@ package dev.millrace.cluster.view;
 import dev.millrace.engine.Lane;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.RuleChange;
+import dev.millrace.engine.time.rules.Level5;
+import dev.millrace.engine.time.rules.Level8;
+import dev.millrace.engine.time.rules.Level9;
+import dev.millrace.engine.time.rules.NewRule;
 import dev.millrace.records.Invariants;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.Collections;
@@ -148,12 +152,12 @@ public final class ClusterView {
 
     /** Whether the leader takes a {@link Submission.Follower}. */
     public boolean ordersFollowers() {
-        return follows(Edition.NINTH);
+        return follows(Level9.THE_LEADER_ORDERS_FOLLOWERS);
     }
 
     /** Before this, a stream waits for every node. */
     public boolean waitsOnlyForServingNodes() {
-        return follows(Edition.NINTH);
+        return follows(Level9.STREAMS_WAIT_ONLY_FOR_SERVING_NODES);
     }
 
     /** Whether any stream would wait for the member if it fell silent. */
@@ -163,7 +167,7 @@ public final class ClusterView {
 
     /** For replays. At level 7 an idle node vouched only while there was an alarm. */
     public boolean doubtsEverySilence() {
-        return follows(Edition.EIGHTH) || catalog().hasAlarms();
+        return follows(Level8.EVERY_SILENCE_IS_DOUBTED) || catalog().hasAlarms();
     }
 
     /** Those whose {@link Change.HoldOwed} has yet to run out, in order. */
@@ -215,7 +219,7 @@ public final class ClusterView {
 
     /** Whether the tick with this time has the {@link #recallsFor} its changes. Until then each founding shard follows every stream. */
     public boolean recallsStreamsAt(long tickTime) {
-        return follows(Edition.NINTH) && tickTime > rulesChangedAt(Edition.NINTH);
+        return follows(Level9.SHARDS_RECALL_STREAMS) && tickTime > rulesChangedAt(Level9.SHARDS_RECALL_STREAMS);
     }
 
     /** For the sequencer, once this tick's other changes have been made. */
@@ -311,7 +315,7 @@ public final class ClusterView {
 
     /** A small cluster has no node to spare. */
     public boolean avoidsRobbedHosts() {
-        return follows(Edition.NINTH) && topology.isSpacious();
+        return follows(Level9.ROBBED_HOSTS_ARE_AVOIDED) && topology.isSpacious();
     }
 
     /** Rises whenever the {@linkplain #layoutVersion layout} or the robbed members change. */
@@ -321,7 +325,7 @@ public final class ClusterView {
 
     /** Whether every node can be asked for ticks by a child of another. */
     public boolean servesSecondParents() {
-        return follows(Edition.NINTH);
+        return follows(Level9.TICKS_HAVE_SECOND_PARENTS);
     }
 
     public List<Stranded> stranded() {
@@ -341,8 +345,11 @@ public final class ClusterView {
         if (times.lastDistortion != null) {
             return times.lastDistortion.to();
         }
-        long restart = log.editionStarts.getOrDefault(Edition.FIFTH, 0L);
-        return follows(Edition.EIGHTH) && restart <= catalog().stream(streamId).createdAt() ? 0 : restart;
+        long restart = log.editionStarts.getOrDefault(Level5.DISTORTIONS_OF_TIME_ARE_KEPT, 0L);
+        return follows(Level8.NEWER_STREAMS_HAVE_NO_DISTORTION)
+                        && restart <= catalog().stream(streamId).createdAt()
+                ? 0
+                : restart;
     }
 
     public List<Absence> absences() {
@@ -431,7 +438,7 @@ public final class ClusterView {
 
     /** Whether every node reads a client's witness. See {@link NamedLosses#breakAround}. */
     public boolean hearsWitnesses() {
-        return follows(Edition.NINTH);
+        return follows(Level9.WITNESSES_ARE_HEARD);
     }
 
     public NamedLosses losses() {
@@ -444,13 +451,13 @@ public final class ClusterView {
     }
 
     /** See {@link Change.NewRules}. It is {@link RuleChange#NOT_YET} before that tick. */
-    public long rulesChangedAt(Edition edition) {
-        return log.editionStarts.getOrDefault(edition, RuleChange.NOT_YET);
+    public long rulesChangedAt(NewRule rule) {
+        return log.editionStarts.getOrDefault(rule.edition(), RuleChange.NOT_YET);
     }
 
-    /** Whether the log has come to the edition's rules. */
-    public boolean follows(Edition edition) {
-        return log.editionStarts.containsKey(edition);
+    /** Whether the log has come to the rule's edition. */
+    public boolean follows(NewRule rule) {
+        return log.editionStarts.containsKey(rule.edition());
     }
 
     /** That of the newest edition that the log has come to. */

@@ -1,6 +1,7 @@
 package dev.millrace.cluster.view;
 
-import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.rules.Level2;
+import dev.millrace.engine.time.rules.Level9;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
@@ -110,7 +111,7 @@ final class DefinitionPart implements ViewPart {
     }
 
     private boolean keepsExpiredJoins() {
-        return view.follows(Edition.NINTH);
+        return view.follows(Level9.EXPIRED_JOINS_ARE_KEPT);
     }
 
     private QueryInfo known(long queryId) {
@@ -120,7 +121,7 @@ final class DefinitionPart implements ViewPart {
     /** In the log of release 0.1.0 it is the cut that expires queries, and no change names them. */
     void forgetBefore(Change.Cut cut) {
         catalog.forgetTablesDroppedBy(view.backfills()::cutOfStream);
-        if (!view.follows(Edition.SECOND)) {
+        if (!view.follows(Level2.EXPIRIES_ARE_LOGGED)) {
             catalog.expire(catalog.dueToExpireBy(cut.time(), query -> false, Integer.MAX_VALUE), false);
         }
     }

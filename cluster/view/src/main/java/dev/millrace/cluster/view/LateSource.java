@@ -2,8 +2,8 @@ package dev.millrace.cluster.view;
 
 import dev.millrace.engine.LateRows;
 import dev.millrace.engine.Twin;
-import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.WindowGrid;
+import dev.millrace.engine.time.rules.Level8;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.Cadence;
 import dev.millrace.sql.plan.QueryPlan;
@@ -95,7 +95,7 @@ public final class LateSource {
 
     /** Whether this query's subscribers have had all that the heir left out while it gathered, from the twins of the definitions before this one. */
     private boolean wereToldBefore(QueryInfo next, QueryInfo heir, ClusterView view) {
-        boolean goesFurther = heir.givesAfter() > view.rulesChangedAt(Edition.EIGHTH);
+        boolean goesFurther = heir.givesAfter() > view.rulesChangedAt(Level8.NOTICES_REACH_ONWARD);
         return view.catalog().rememberedLives(heir.name()).stream()
                 .filter(life -> life.id() < next.id())
                 .max(Comparator.comparingLong(QueryInfo::id))
@@ -156,7 +156,7 @@ public final class LateSource {
     public boolean reachesOnward(long place, long to) {
         return layers.stream()
                 .map(Layer::query)
-                .anyMatch(query -> Spread.isOnward(query, place > cluster.rulesChangedAt(Edition.EIGHTH))
+                .anyMatch(query -> Spread.isOnward(query, place > cluster.rulesChangedAt(Level8.NOTICES_REACH_ONWARD))
                         && (place > query.givesAfter() || to > query.givesEndsAfter()));
     }
 

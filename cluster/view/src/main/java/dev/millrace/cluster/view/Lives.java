@@ -1,8 +1,8 @@
 package dev.millrace.cluster.view;
 
-import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.WindowGrid;
+import dev.millrace.engine.time.rules.Level8;
 import dev.millrace.records.Name;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -69,7 +69,9 @@ public final class Lives {
 
     /** A life that is created now gives no window that ends by this, if its name's last was this dropped one. */
     public static long takenThrough(QueryInfo dropped, ClusterView view) {
-        return view.follows(Edition.EIGHTH) ? passedBy(dropped, dropped.endsAt(), view) : dropped.passedEnd(view);
+        return view.follows(Level8.A_NEW_LIFE_GOES_ON_FROM_THE_DROP)
+                ? passedBy(dropped, dropped.endsAt(), view)
+                : dropped.passedEnd(view);
     }
 
     /** The windows that were open when the life began, and that it does not give because its name's last query had passed them. */

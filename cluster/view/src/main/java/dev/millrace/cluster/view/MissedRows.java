@@ -1,9 +1,9 @@
 package dev.millrace.cluster.view;
 
 import dev.millrace.engine.RegisteredQuery;
-import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.StampSummary;
+import dev.millrace.engine.time.rules.Level8;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -114,7 +114,7 @@ public final class MissedRows {
     public static List<Stretch> lackedBy(RegisteredQuery query, List<Stretch> unbelieved, ClusterView view) {
         List<Stretch> lacked = from(query.completeFrom(), unbelieved);
         Spells spells = view.spells(query.streamId());
-        long until = view.follows(Edition.EIGHTH) && spells.markedBefore() > query.startsAt()
+        long until = view.follows(Level8.NEW_QUERIES_LACK_MARKED_ROWS) && spells.markedBefore() > query.startsAt()
                 ? spells.markedBefore(query.startsAt())
                 : 0;
         return until <= Math.max(query.startsAt(), query.completeFrom())

@@ -1,7 +1,7 @@
 package dev.millrace.cluster.view;
 
-import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
+import dev.millrace.engine.time.rules.Level6;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -110,7 +110,7 @@ public final class NamedLosses {
         if (all.isEmpty()
                 || !(query.clock() instanceof WindowClock.Held held)
                 || query.registration().takesOver()
-                || query.startsAt() < view.rulesChangedAt(Edition.SIXTH)) {
+                || query.startsAt() < view.rulesChangedAt(Level6.NEW_QUERIES_ARE_TOLD_OF_MISSED_LOSSES)) {
             return List.of();
         }
         long resumedAt = all.stream()

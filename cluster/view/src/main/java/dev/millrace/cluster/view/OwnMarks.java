@@ -1,6 +1,6 @@
 package dev.millrace.cluster.view;
 
-import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.rules.Level8;
 import dev.millrace.sql.plan.QueryPlan;
 import java.util.HashSet;
 import java.util.Set;
@@ -35,7 +35,7 @@ public final class OwnMarks {
     private boolean areIn(@Nullable QueryInfo query) {
         if (query == null || query.startsAt() < since) {
             return false;
-        } else if (view.follows(Edition.EIGHTH)
+        } else if (view.follows(Level8.ANY_PLAN_THAT_REMEMBERS_HAS_ITS_OWN_MARKS)
                 ? query.registration().doubt().remembers()
                 : query.registration().wholePlan() instanceof QueryPlan.Sequence sequence && sequence.checksSteps()) {
             return true;

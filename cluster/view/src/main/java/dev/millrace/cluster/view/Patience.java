@@ -1,6 +1,6 @@
 package dev.millrace.cluster.view;
 
-import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.rules.Level8;
 import dev.millrace.records.Watermark;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +45,7 @@ public final class Patience {
     /** Until some stream has had a record, a short stop of the ticks, such as while small nodes take in their queries, is no stall. */
     public static boolean excuses(ClusterView view, long silenceMs) {
         return silenceMs <= UNUSED_STREAMS_MS
-                && view.follows(Edition.EIGHTH)
+                && view.follows(Level8.STALLS_BEFORE_ANY_RECORD_ARE_EXCUSED)
                 && view.catalog().liveStreams().stream().allMatch(stream -> view.nextOffset(stream.id()) == 0);
     }
 

@@ -1,6 +1,6 @@
 package dev.millrace.cluster.view;
 
-import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.rules.Level9;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
@@ -52,7 +52,7 @@ public final class Racks {
     }
 
     private static boolean groupsByHost(ClusterView view) {
-        return view.follows(Edition.NINTH);
+        return view.follows(Level9.NODES_ARE_GROUPED_BY_HOST);
     }
 
     public static long count(Collection<Member> members) {

@@ -1,6 +1,6 @@
 package dev.millrace.cluster.view;
 
-import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.rules.Level5;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -37,7 +37,9 @@ public final class Redundancy {
             return null;
         }
         List<Member> left = working(view, other -> other.id() != member.id());
-        if (view.follows(Edition.FIFTH) && view.topology().active().size() == 2 && left.size() == 1) {
+        if (view.follows(Level5.ONE_OF_TWO_NODES_CAN_BE_DRAINED)
+                && view.topology().active().size() == 2
+                && left.size() == 1) {
             // Two nodes have no fault tolerance to end, and only while both run can one give up its vote.
             return null;
         }

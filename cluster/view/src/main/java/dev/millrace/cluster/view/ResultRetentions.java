@@ -1,6 +1,6 @@
 package dev.millrace.cluster.view;
 
-import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.rules.Level9;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -22,7 +22,7 @@ public final class ResultRetentions implements ViewPart {
     }
 
     public boolean canBeLengthened() {
-        return view.follows(Edition.NINTH);
+        return view.follows(Level9.RETENTIONS_OF_RESULTS_CAN_BE_LENGTHENED);
     }
 
     /** The life's results through this place are past their retention. */

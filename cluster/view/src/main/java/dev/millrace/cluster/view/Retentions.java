@@ -1,6 +1,8 @@
 package dev.millrace.cluster.view;
 
-import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.rules.Level7;
+import dev.millrace.engine.time.rules.Level8;
+import dev.millrace.engine.time.rules.NewRule;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -53,9 +55,9 @@ public final class Retentions implements ViewPart {
         return historyCuts.getOrDefault(tableId, 0L);
     }
 
-    /** Before this edition, nodes forget a table's past as the log is cut, without asking. */
-    public static Edition cutsThroughTheLogFrom(boolean isJoinedToResults) {
-        return isJoinedToResults ? Edition.EIGHTH : Edition.SEVENTH;
+    /** Before this rule, nodes forget a table's past as the log is cut, without asking. */
+    public static NewRule cutsThroughTheLogFrom(boolean isJoinedToResults) {
+        return isJoinedToResults ? Level8.JOINED_TABLES_ARE_CUT_THROUGH_THE_LOG : Level7.TABLES_ARE_CUT_THROUGH_THE_LOG;
     }
 
     /** Such a table is read as of some time before the rows that it is joined to. */
@@ -69,7 +71,7 @@ public final class Retentions implements ViewPart {
     /** Every node can tell what the table held at any instant from this one on. */
     public long historyFrom(StreamInfo table) {
         boolean isJoined = isJoinedToResults(table.id());
-        boolean isCutUnasked = isJoined && !view.follows(Edition.EIGHTH);
+        boolean isCutUnasked = isJoined && !view.follows(Level8.JOINED_TABLES_ARE_CUT_THROUGH_THE_LOG);
         long askedFrom = view.rulesChangedAt(cutsThroughTheLogFrom(isJoined && !isCutUnasked));
         long cut = isCutUnasked ? view.cut().time() : historyCutOf(table.id());
         return Math.max(cut, table.createdAt() < askedFrom ? askedFrom : 0);

@@ -1,7 +1,7 @@
 package dev.millrace.cluster.view;
 
 import dev.millrace.engine.Lane;
-import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.rules.Level9;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -18,7 +18,7 @@ public final class RoutePlans implements ViewPart {
 
     /** Before this, all partials go directly. */
     public boolean arePlanned() {
-        return view.follows(Edition.NINTH);
+        return view.follows(Level9.ROUTES_OF_PARTIALS_ARE_PLANNED);
     }
 
     public RoutePlan of(Lane lane, long epochEnd) {

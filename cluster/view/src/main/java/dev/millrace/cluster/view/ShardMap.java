@@ -2,7 +2,8 @@ package dev.millrace.cluster.view;
 
 import dev.millrace.engine.KeyRange;
 import dev.millrace.engine.Twin;
-import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.rules.Level3;
+import dev.millrace.engine.time.rules.Level4;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -163,7 +164,7 @@ public final class ShardMap {
         for (Stay stay : at(query, Stay.STILL_THERE)) {
             Fork fork = fork(stay.shard());
             if (fork != null
-                    && !view.follows(Edition.FOURTH)
+                    && !view.follows(Level4.REACHES_ARE_KNOWN_AT_A_SPLIT)
                     && !fork.parent().isForked()
                     && fork.splitAt() > view.time() - REACH_TOLD_WITHIN_MS) {
                 return OptionalLong.empty();
@@ -463,7 +464,7 @@ public final class ShardMap {
     /** One that was stopped before its first window owes nothing, not even for the epoch in which it began. */
     private long lastEdgeOwed(ShardId shard, QueryInfo query, Change.QueryStopped stopped) {
         long startsAt = query.registration().startsAt();
-        return stopped.stop().at() == startsAt + 1 && view.follows(Edition.THIRD)
+        return stopped.stop().at() == startsAt + 1 && view.follows(Level3.A_QUERY_STOPPED_AT_ONCE_OWES_NOTHING)
                 ? shard.lane().epochStart(startsAt)
                 : shard.lane().epochEnd(stopped.stop().at() - 2);
     }

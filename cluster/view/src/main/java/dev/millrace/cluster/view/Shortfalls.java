@@ -3,6 +3,8 @@ package dev.millrace.cluster.view;
 import dev.millrace.engine.Lane;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
+import dev.millrace.engine.time.rules.Level7;
+import dev.millrace.engine.time.rules.Level8;
 import dev.millrace.records.Watermark;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -168,7 +170,8 @@ public final class Shortfalls implements ViewPart {
     }
 
     private void add(Change.LossNamed loss) {
-        if (!view.follows(Edition.SEVENTH) || loss.at() >= view.rulesChangedAt(Edition.SEVENTH)) {
+        if (!view.follows(Level7.SNAPSHOTS_KEEP_SHORTFALLS)
+                || loss.at() >= view.rulesChangedAt(Level7.SNAPSHOTS_KEEP_SHORTFALLS)) {
             losses.add(new Change.LossNamed(loss.shard(), loss.after(), loss.at(), loss.tickIndex(), new long[0]));
             keepWatermarksAt(loss.after());
             version++;
@@ -178,7 +181,7 @@ public final class Shortfalls implements ViewPart {
     private void keepWatermarksAt(long time) {
         for (StreamInfo stream : view.catalog().liveStreams()) {
             Watermark rule = stream.schema().watermark();
-            if (rule != null && rule.followsData() && view.follows(Edition.EIGHTH)) {
+            if (rule != null && rule.followsData() && view.follows(Level8.WATERMARKS_ARE_KEPT_AT_LOSSES)) {
                 watermarks.putIfAbsent(
                         new Moment(stream.id(), time),
                         new Change.WatermarkMoved(
@@ -189,7 +192,7 @@ public final class Shortfalls implements ViewPart {
 
     /** An older snapshot lacks them, so nodes would tell of different ones. The stall of the upgrade itself stays. */
     private void forgetEarlier(Change.EditionBegun begun) {
-        if (begun.edition() == Edition.SEVENTH) {
+        if (begun.edition() == Level7.SNAPSHOTS_KEEP_SHORTFALLS.edition()) {
             delays.values().forEach(spans -> spans.removeIf(span -> span.to() < begun.time()));
             delays.values().removeIf(List::isEmpty);
             losses.removeIf(loss -> loss.at() < begun.time());
@@ -207,7 +210,7 @@ public final class Shortfalls implements ViewPart {
         List<Change.RowsDelayed> all = new ArrayList<>();
         delays.forEach((streamId, spans) -> spans.forEach(span -> all.add(new Change.RowsDelayed(streamId, span))));
         changes.add(new Change.DelaysKept(all));
-        if (view.follows(Edition.EIGHTH) && !losses.isEmpty()) {
+        if (view.follows(Level8.WATERMARKS_ARE_KEPT_AT_LOSSES) && !losses.isEmpty()) {
             changes.add(new Change.WatermarksAtLosses(List.copyOf(watermarks.values())));
         }
     }

@@ -1,6 +1,6 @@
 package dev.millrace.cluster.view;
 
-import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.rules.Level8;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -55,7 +55,7 @@ public record SinkPosition(
     public static SinkPosition now(QueryInfo query, ClusterView view) {
         return query.startsAt() == view.time()
                 ? atStartOf(query)
-                : atStartOf(query, view.follows(Edition.EIGHTH) ? 0 : view.time())
+                : atStartOf(query, view.follows(Level8.NEW_SINKS_GET_EARLIER_NOTICES) ? 0 : view.time())
                         .past(query.clock().endAt(view.time(), view))
                         .atLogTime(view.time());
     }

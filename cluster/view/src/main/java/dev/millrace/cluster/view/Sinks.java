@@ -1,6 +1,7 @@
 package dev.millrace.cluster.view;
 
-import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.rules.Level8;
+import dev.millrace.engine.time.rules.Level9;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Name;
 import dev.millrace.sql.plan.AlarmAction;
@@ -53,8 +54,8 @@ public final class Sinks implements ViewPart {
 
     /** False only if none of its keys has ever been shelved. */
     public boolean mayHaveShelves(QueryInfo alarm) {
-        return !view.follows(Edition.NINTH)
-                || alarm.startsAt() <= view.rulesChangedAt(Edition.NINTH)
+        return !view.follows(Level9.SHELVED_ALARMS_ARE_NOTED)
+                || alarm.startsAt() <= view.rulesChangedAt(Level9.SHELVED_ALARMS_ARE_NOTED)
                 || shelvedIds.contains(alarm.id());
     }
 
@@ -96,7 +97,8 @@ public final class Sinks implements ViewPart {
                 || sink.progress().movedAt() != move.movedAt()
                 || (move.parcel() != null
                         && (sink.paused()
-                                || (sink.shelvedAt() != move.shelvedAt() && !view.follows(Edition.EIGHTH))))) {
+                                || (sink.shelvedAt() != move.shelvedAt()
+                                        && !view.follows(Level8.SINKS_MOVE_PAST_A_NEW_SHELF))))) {
             return new Outcome.Refused(ErrorCode.POSITION_MOVED, "the sink has changed");
         }
         make.accept(new Change.SinkMoved(sink.name(), new Sink.Progress(view.time(), move.position(), move.parcel())));
@@ -160,7 +162,8 @@ public final class Sinks implements ViewPart {
                         moved.sink(),
                         sink -> sink.movedTo(
                                 moved.progress(),
-                                view.follows(Edition.EIGHTH) && sink.gainsNothingBy(moved.progress()))));
+                                view.follows(Level8.IDLE_MOVES_OF_SINKS_ARE_NOTED)
+                                        && sink.gainsNothingBy(moved.progress()))));
         changes.on(
                 Change.SinkFailed.class,
                 failed -> update(failed.sink(), sink -> sink.failedAt(failed.time(), failed.cause())));
@@ -174,7 +177,7 @@ public final class Sinks implements ViewPart {
     /** A request may define a sink several times, so only the view knows where each definition takes over. */
     private void define(Sink sink) {
         Sink old = get(sink.name());
-        if (old == null || !view.follows(Edition.NINTH) || !old.mayShareNamesWith(sink)) {
+        if (old == null || !view.follows(Level9.REPLACED_SINKS_KEEP_THEIR_PLACES) || !old.mayShareNamesWith(sink)) {
             put(sink);
         } else if (old.sendsTheSameAs(sink.query(), sink.target())) {
             put(old.withTarget(sink.target()));
@@ -204,10 +207,10 @@ public final class Sinks implements ViewPart {
     private void noteShelving(Change.AlarmHandled handled) {
         QueryInfo alarm = view.catalog().query(handled.queryId());
         if (alarm != null && handled.action().kind() == AlarmAction.Kind.SHELVE) {
-            if (view.follows(Edition.NINTH)) {
+            if (view.follows(Level9.SHELVED_ALARMS_ARE_NOTED)) {
                 shelvedIds.add(alarm.id());
             }
-            byKey.replaceAll((key, sink) -> (sink.givesAlerts() || view.follows(Edition.NINTH))
+            byKey.replaceAll((key, sink) -> (sink.givesAlerts() || view.follows(Level9.EVERY_SINK_NOTES_A_SHELF))
                             && sink.query().key().equals(alarm.name().key())
                     ? sink.shelvedAt(handled.time())
                     : sink);

@@ -1,9 +1,9 @@
 package dev.millrace.cluster.view;
 
-import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Holds;
 import dev.millrace.engine.time.Landed;
+import dev.millrace.engine.time.rules.Level9;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -172,7 +172,7 @@ public final class Spells {
 
     /** It goes by the mark's own time, so that a snapshot restores what the ticks made. */
     private static boolean joinsMarksFrom(long time, ClusterView view) {
-        return view.follows(Edition.NINTH) && time > view.rulesChangedAt(Edition.NINTH);
+        return view.follows(Level9.MARKS_ARE_JOINED) && time > view.rulesChangedAt(Level9.MARKS_ARE_JOINED);
     }
 
     List<Change> toChanges(int streamId) {

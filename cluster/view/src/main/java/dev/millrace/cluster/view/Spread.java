@@ -1,8 +1,8 @@
 package dev.millrace.cluster.view;
 
-import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.WindowGrid;
+import dev.millrace.engine.time.rules.Level8;
 import dev.millrace.sql.plan.QueryPlan;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -65,16 +65,18 @@ public final class Spread {
                         hit.streamId,
                         hit.stamps,
                         hit.isWindowed || query.sizeMs() > 1,
-                        hit.onward || isOnward(query, view.follows(Edition.EIGHTH), plans));
+                        hit.onward || isOnward(query, view.follows(Level8.NOTICES_REACH_ONWARD), plans));
     }
 
     /** Before the eighth edition, only a pattern's notices were. */
-    static boolean isOnward(QueryInfo query, boolean isEighth) {
-        return isOnward(query, isEighth, new PlanFacts());
+    static boolean isOnward(QueryInfo query, boolean reachesOnward) {
+        return isOnward(query, reachesOnward, new PlanFacts());
     }
 
-    private static boolean isOnward(QueryInfo query, boolean isEighth, PlanFacts plans) {
-        return isEighth ? plans.doubtOf(query).isOnward() : query.registration().findsPatterns();
+    private static boolean isOnward(QueryInfo query, boolean reachesOnward, PlanFacts plans) {
+        return reachesOnward
+                ? plans.doubtOf(query).isOnward()
+                : query.registration().findsPatterns();
     }
 
     /** What the query lacks through its inputs. */

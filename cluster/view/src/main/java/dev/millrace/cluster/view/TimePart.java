@@ -1,7 +1,7 @@
 package dev.millrace.cluster.view;
 
-import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
+import dev.millrace.engine.time.rules.Level5;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
@@ -81,7 +81,7 @@ final class TimePart implements ViewPart {
     }
 
     private void noteDistortion(Gap span) {
-        if (view.follows(Edition.FIFTH)) {
+        if (view.follows(Level5.DISTORTIONS_OF_TIME_ARE_KEPT)) {
             lastDistortion = span;
         }
     }

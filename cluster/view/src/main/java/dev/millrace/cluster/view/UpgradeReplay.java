@@ -1,6 +1,7 @@
 package dev.millrace.cluster.view;
 
-import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.rules.Level4;
+import dev.millrace.engine.time.rules.Level5;
 import java.util.stream.Stream;
 
 /**
@@ -16,10 +17,10 @@ public final class UpgradeReplay {
 
     /** Whether a fork may not stop the query after the windows that are placed through this time. */
     public static boolean forbidsStop(QueryInfo query, long through, ClusterView view) {
-        if (!view.follows(Edition.FIFTH)) {
+        if (!view.follows(Level5.STOPS_SPARE_WINDOWS_FROM_BEFORE_AN_UPGRADE)) {
             return false;
         }
-        long upgradedAt = view.rulesChangedAt(Edition.FOURTH);
+        long upgradedAt = view.rulesChangedAt(Level4.REACHES_ARE_KNOWN_AT_A_SPLIT);
         long mayHaveGiven = query.shard().lane().epochStart(Math.min(query.endsAt(), upgradedAt));
         return Math.max(through, query.registration().startsAt()) < mayHaveGiven
                 && view.losses().acceptedAt() - TOLD_AFTER_MS <= upgradedAt;
@@ -27,7 +28,7 @@ public final class UpgradeReplay {
 
     /** The queries that an operator should be told of. */
     public static Stream<QueryInfo> overdue(ClusterView view) {
-        long upgradedAt = view.rulesChangedAt(Edition.FOURTH);
+        long upgradedAt = view.rulesChangedAt(Level4.REACHES_ARE_KNOWN_AT_A_SPLIT);
         if (view.time() - TOLD_AFTER_MS <= upgradedAt || view.cut().time() >= upgradedAt) {
             return Stream.empty();
         }

@@ -8,8 +8,9 @@ import dev.millrace.cluster.view.Outcome;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.cluster.view.TickBatch;
-import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.StampSummary;
+import dev.millrace.engine.time.rules.Level6;
+import dev.millrace.engine.time.rules.Level7;
 import dev.millrace.records.Condition;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
@@ -110,7 +111,7 @@ public final class BatchJudge {
                     if (request.rowCount() > 0) {
                         skipped.addAll(IntList.of(row, row + request.rowCount()));
                     }
-                } else if (taken > 0 && target.isTable() && view.follows(Edition.SEVENTH)) {
+                } else if (taken > 0 && target.isTable() && view.follows(Level7.CHANGED_TABLE_ROWS_ARE_NOTED)) {
                     conditions.series().noteUnseenRows(batch.streamId(), now);
                 }
             }
@@ -158,7 +159,7 @@ public final class BatchJudge {
         if (lookup instanceof ProducerTable.Lookup.Repeat repeat) {
             return new Outcome.Logged(time - 1, 0, repeat.watermark(), List.of(leftOut(0, repeat)));
         }
-        if (lookup instanceof ProducerTable.Lookup.New && view.follows(Edition.SIXTH)) {
+        if (lookup instanceof ProducerTable.Lookup.New && view.follows(Level6.REFUSALS_FOR_ROOM_ARE_REMEMBERED)) {
             producers.rememberNoRoom(request.number(), digest, time);
         }
         return new Outcome.Done();

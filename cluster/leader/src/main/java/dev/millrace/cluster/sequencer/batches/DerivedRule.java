@@ -15,9 +15,12 @@ import dev.millrace.cluster.view.Spells;
 import dev.millrace.cluster.view.WatermarkTrail;
 import dev.millrace.engine.Lane;
 import dev.millrace.engine.QueryStop;
-import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.WindowGrid;
+import dev.millrace.engine.time.rules.Level3;
+import dev.millrace.engine.time.rules.Level5;
+import dev.millrace.engine.time.rules.Level6;
+import dev.millrace.engine.time.rules.Level8;
 import dev.millrace.records.Condition;
 import dev.millrace.records.Condition.Derived.Mark;
 import dev.millrace.records.ErrorCode;
@@ -66,7 +69,8 @@ public final class DerivedRule {
         restless.clear();
         view.derived().all().stream()
                 .map(DerivedStream::streamId)
-                .filter(streamId -> view.follows(Edition.THIRD) || !hasStoppedReaders(streamId))
+                .filter(streamId ->
+                        view.follows(Level3.READERS_OF_A_FAILED_STREAM_ARE_STOPPED) || !hasStoppedReaders(streamId))
                 .forEach(restless::add);
     }
 
@@ -144,10 +148,13 @@ public final class DerivedRule {
             }
         }
         if (changes.stream().anyMatch(Change.StreamDerived.class::isInstance)) {
-            markInputs(view.follows(Edition.FIFTH) ? this::markedSpanOfOpenWindows : this::delayUnderWay);
+            markInputs(
+                    view.follows(Level5.NEW_READERS_GET_EVERY_OPEN_MARK)
+                            ? this::markedSpanOfOpenWindows
+                            : this::delayUnderWay);
             tellAlarms(this::markedSpanOfOpenWindows);
         }
-        if (view.follows(Edition.EIGHTH)) {
+        if (view.follows(Level8.NEW_READERS_DOUBT_THEIR_START)) {
             StartMarks starts = new StartMarks(view);
             for (Change change : List.copyOf(changes)) {
                 if (change instanceof Change.StreamDerived made
@@ -174,7 +181,9 @@ public final class DerivedRule {
                         spells.delayedBefore(),
                         view.distortedBefore(input.registration().streamId()))
                 : spells.markedBefore();
-        long countsFrom = view.follows(Edition.EIGHTH) ? Lives.countsFrom(input) : input.startsAt();
+        long countsFrom = view.follows(Level8.MARKS_COUNT_FROM_A_QUERYS_FIRST_RECORD)
+                ? Lives.countsFrom(input)
+                : input.startsAt();
         return until > (onArrival ? countsFrom : 0) ? new Gap(input.clock().endAt(view.time(), view), until) : null;
     }
 
@@ -189,11 +198,11 @@ public final class DerivedRule {
     /** Comes before the view knows of it. */
     public void onDropping(Change.QueryDropped dropped) {
         QueryInfo query = Objects.requireNonNull(view.catalog().query(dropped.queryId()));
-        boolean isThird = view.follows(Edition.THIRD);
-        if (query.isUnderstudy() || (isThird && query.ending() != QueryInfo.Ending.DROPPED)) {
+        boolean logsEnds = view.follows(Level3.A_READERS_END_IS_LOGGED);
+        if (query.isUnderstudy() || (logsEnds && query.ending() != QueryInfo.Ending.DROPPED)) {
             return;
         }
-        long forgivenMs = isThird ? Arrears.FORGIVEN_MS : SECOND_FORGIVEN_MS;
+        long forgivenMs = logsEnds ? Arrears.FORGIVEN_MS : SECOND_FORGIVEN_MS;
         if (!query.name().isInternal() && new Arrears(view, view.time() - forgivenMs).areOwedTo(query.id())) {
             abandoned.add(dropped);
         }
@@ -207,7 +216,7 @@ public final class DerivedRule {
 
     private void noteEnd(QueryInfo query, boolean isDrop) {
         Arrears arrears = new Arrears(view, view.time());
-        if (view.follows(Edition.THIRD) && !query.isUnderstudy() && arrears.isLiveReader(query)) {
+        if (view.follows(Level3.A_READERS_END_IS_LOGGED) && !query.isUnderstudy() && arrears.isLiveReader(query)) {
             make.accept(new Change.ReaderEnded(
                     query.id(), isDrop ? arrears.endOf(query) : QueryInfo.NOT_DROPPED, arrears.rootsOf(query)));
         }
@@ -230,7 +239,7 @@ public final class DerivedRule {
 
     /** A reader may have spelt its name in quotes, which release 0.2.0 took for another kind of query. */
     private boolean isSubquery(Name name) {
-        return view.follows(Edition.THIRD)
+        return view.follows(Level3.SUBQUERIES_ARE_KNOWN_BY_THEIR_LIVES)
                 ? view.catalog().lives(name).stream()
                         .anyMatch(life -> !life.isDropped() && life.name().isInternal())
                 : name.isInternal();
@@ -252,7 +261,7 @@ public final class DerivedRule {
                 stopReaders(streamId, state.failure());
             }
             // This very tick may give a failed stream another reader.
-            return state.failure() != null && view.follows(Edition.THIRD);
+            return state.failure() != null && view.follows(Level3.READERS_OF_A_FAILED_STREAM_ARE_STOPPED);
         }
         if (watermark >= limit) {
             return true;
@@ -287,7 +296,7 @@ public final class DerivedRule {
     /** Marks for as long as a session or a match may last would blind the alarms above, so it is a notice. A second of stamps has at most one. */
     private void tellOfHiddenResults(int streamId, Mark mark) {
         long toldThrough = view.sourceLosses().lastOf(streamId).to();
-        if (view.follows(Edition.EIGHTH)
+        if (view.follows(Level8.HIDDEN_RESULTS_ARE_TOLD)
                 && mark.to() > toldThrough
                 && view.catalog()
                         .queriesOn(streamId)
@@ -361,7 +370,7 @@ public final class DerivedRule {
      * any number of layers, since a layer's own marks may come from its data.
      */
     private void tellAlarms(Function<QueryInfo, @Nullable Gap> spans) {
-        if (!view.follows(Edition.SIXTH)) {
+        if (!view.follows(Level6.MARKS_PASS_THROUGH_QUIET_ALARMS)) {
             return;
         }
         Map<Integer, Marks> reached = new TreeMap<>();
@@ -411,7 +420,7 @@ public final class DerivedRule {
         if (mark.from() >= mark.to()) {
             return List.of();
         }
-        return view.follows(Edition.EIGHTH) ? stream.byWindow(input, mark) : List.of(mark);
+        return view.follows(Level8.INPUTS_ARE_MARKED_BY_WINDOW) ? stream.byWindow(input, mark) : List.of(mark);
     }
 
     private void addMarks(int streamId, List<Mark> added) {
@@ -421,7 +430,7 @@ public final class DerivedRule {
     private Marks with(Marks marks, List<Mark> added) {
         Marks all = marks;
         for (Mark mark : added) {
-            all = view.follows(Edition.EIGHTH) ? all.joining(mark) : all.with(mark);
+            all = view.follows(Level8.MARKS_OF_INPUTS_ARE_JOINED) ? all.joining(mark) : all.with(mark);
         }
         return all;
     }

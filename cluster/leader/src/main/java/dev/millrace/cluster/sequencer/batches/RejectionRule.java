@@ -5,8 +5,8 @@ import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Outcome;
 import dev.millrace.cluster.view.StreamInfo;
-import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
+import dev.millrace.engine.time.rules.Level9;
 import dev.millrace.records.text.RejectedRows;
 import java.util.Set;
 import java.util.TreeSet;
@@ -72,7 +72,7 @@ public final class RejectionRule {
     }
 
     private boolean tellsOfRejectedRows() {
-        return view.follows(Edition.NINTH);
+        return view.follows(Level9.REJECTED_ROWS_ARE_TOLD);
     }
 
     private @Nullable StreamInfo streamThatLacksRowsOf(StreamInfo companion) {

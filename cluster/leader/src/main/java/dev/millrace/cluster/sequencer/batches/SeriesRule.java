@@ -3,7 +3,9 @@ package dev.millrace.cluster.sequencer.batches;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.StreamInfo;
-import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.rules.Level7;
+import dev.millrace.engine.time.rules.Level8;
+import dev.millrace.engine.time.rules.Level9;
 import dev.millrace.records.Condition;
 import dev.millrace.records.Condition.SeriesPoints;
 import dev.millrace.records.Limits;
@@ -58,12 +60,13 @@ public final class SeriesRule {
         }
 
         static Target of(StreamInfo stream, ClusterView view, long time) {
-            long ruleBeganAt = view.rulesChangedAt(Edition.SEVENTH);
+            long ruleBeganAt = view.rulesChangedAt(Level7.POINTS_COUNT_ONCE);
             boolean isTable = stream.schema().isTable();
             boolean checksUnstamped = !countsEveryUnstampedLine(view)
-                    && (view.follows(Edition.EIGHTH) || stream.createdAt() >= ruleBeganAt);
+                    && (view.follows(Level8.OLDER_STREAMS_CHECK_THEIR_POINTS) || stream.createdAt() >= ruleBeganAt);
             // Until then, collectors may be sending what they kept while all nodes were stopped for that upgrade.
-            return view.follows(Edition.EIGHTH) && time - ruleBeganAt > Limits.REMEMBERED_POINTS_MS
+            return view.follows(Level8.OLDER_STREAMS_CHECK_THEIR_POINTS)
+                            && time - ruleBeganAt > Limits.REMEMBERED_POINTS_MS
                     ? new Target(
                             stream.id(),
                             isTable,
@@ -75,13 +78,13 @@ public final class SeriesRule {
 
         /** It may have been loaded with history too. Before the ninth edition, only its live points were allowed for. */
         private static long earliestUnchecked(StreamInfo stream, long ruleBeganAt, ClusterView view) {
-            return stream.createdAt() < ruleBeganAt && view.follows(Edition.NINTH)
+            return stream.createdAt() < ruleBeganAt && view.follows(Level9.OLDER_STREAMS_MAY_HOLD_HISTORY)
                     ? Long.MIN_VALUE
                     : TimeUnit.MILLISECONDS.toNanos(stream.createdAt());
         }
 
         private static boolean countsEveryUnstampedLine(ClusterView view) {
-            return view.follows(Edition.NINTH);
+            return view.follows(Level9.EVERY_UNSTAMPED_LINE_COUNTS);
         }
 
         boolean mayHaveTakenUnchecked(long stamp) {
@@ -100,7 +103,7 @@ public final class SeriesRule {
         }
 
         public static Moment at(long time, ClusterView view) {
-            return new Moment(view.tickIndex(), time, view.follows(Edition.EIGHTH));
+            return new Moment(view.tickIndex(), time, view.follows(Level8.FAST_CLOCKS_KEEP_THEIR_OWN_STRETCHES));
         }
 
         long nanos() {
@@ -141,7 +144,7 @@ public final class SeriesRule {
 
     /** Call it once the view has the change. */
     public void onChange(Change change, ClusterView view) {
-        if (change instanceof Change.RowsWritten written && view.follows(Edition.SEVENTH)) {
+        if (change instanceof Change.RowsWritten written && view.follows(Level7.CHANGED_TABLE_ROWS_ARE_NOTED)) {
             Schema table = view.catalog().stream(written.tableId()).schema();
             noteStatement(written.tableId(), table, written.rows(), Moment.at(view.time(), view));
         } else if (change instanceof Change.RowsReplaced replaced) {
@@ -149,12 +152,14 @@ public final class SeriesRule {
         } else if (change instanceof Change.PointsLimited limited) {
             now = Moment.at(view.time(), view);
             limitTo(limited.halvings());
-        } else if (change instanceof Change.EditionBegun begun && begun.edition() == Edition.SEVENTH) {
+        } else if (change instanceof Change.EditionBegun begun
+                && begun.edition() == Level7.CHANGED_TABLE_ROWS_ARE_NOTED.edition()) {
             // Earlier releases did not note when a row was changed.
             view.catalog().tables().stream()
                     .filter(table -> table.droppedAt() == Long.MAX_VALUE)
                     .forEach(table -> noteUnseenRows(table.id(), Moment.at(view.time(), view)));
-        } else if (change instanceof Change.EditionBegun begun && begun.edition() == Edition.NINTH) {
+        } else if (change instanceof Change.EditionBegun begun
+                && begun.edition() == Level9.EVERY_UNSTAMPED_LINE_COUNTS.edition()) {
             unstamped.restore(List.of());
         }
     }

@@ -7,7 +7,8 @@ import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.cluster.view.Tick;
-import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.rules.Level6;
+import dev.millrace.engine.time.rules.Level7;
 import dev.millrace.records.Limits;
 import dev.millrace.records.Name;
 import java.time.Instant;
@@ -81,7 +82,7 @@ public final class AuditLog {
             }
             Deed deed = describe(change, view);
             // Earlier editions gave these numbers, which a replay must give again.
-            if (deed.isInternal() && view.follows(Edition.SIXTH)) {
+            if (deed.isInternal() && view.follows(Level6.THE_AUDIT_OMITS_INTERNAL_NAMES)) {
                 continue;
             }
             subjectsByAction
@@ -122,7 +123,7 @@ public final class AuditLog {
 
     /** Call it once in each tick. A large tick holds up every node, so it files one page at most unless the record is far too full. */
     public void makeRoom(ClusterView view, Consumer<Change> make) {
-        if (chars <= Limits.AUDIT_CHARS || !view.follows(Edition.SEVENTH)) {
+        if (chars <= Limits.AUDIT_CHARS || !view.follows(Level7.AUDIT_ENTRIES_ARE_FILED)) {
             return;
         }
         List<AuditEntry> filing = new ArrayList<>();

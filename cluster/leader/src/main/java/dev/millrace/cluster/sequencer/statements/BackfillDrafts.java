@@ -18,7 +18,8 @@ import dev.millrace.cluster.view.WindowClock;
 import dev.millrace.engine.Lane;
 import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.table.Joins;
-import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.rules.Level7;
+import dev.millrace.engine.time.rules.Level8;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
 import dev.millrace.records.MillraceException;
@@ -94,7 +95,11 @@ final class BackfillDrafts {
         List<StreamInfo> tables = tablesOf(now, line);
         boolean needsSpells = create.onMeasuredTime() || now.keepsKeys();
         checkReach(query, start, bounds(needsSpells, stream, tables), line);
-        Footing footing = footingOf(past, view.follows(Edition.EIGHTH) ? start : past.startsAt(), stream, line);
+        Footing footing = footingOf(
+                past,
+                view.follows(Level8.BACKFILLS_TAKE_THEIR_FOOTING_AT_THEIR_START) ? start : past.startsAt(),
+                stream,
+                line);
         Pass pass = passFor(new Kind(stream.id(), now.lane()), line);
         pass.queryIds.add(query.id());
         tables.forEach(table -> pass.tableIds.add(table.id()));
@@ -146,7 +151,9 @@ final class BackfillDrafts {
                                         previous.givesEndsAfter(),
                                         previous.clock()
                                                 .endAt(
-                                                        view.follows(Edition.EIGHTH) ? previous.endsAt() : start,
+                                                        view.follows(Level8.BACKFILLS_GO_ON_FROM_THE_DROP)
+                                                                ? previous.endsAt()
+                                                                : start,
                                                         view)))));
     }
 
@@ -194,9 +201,9 @@ final class BackfillDrafts {
         if (outlived > stream.createdAt()) {
             bounds.add(after(outlived, "the earlier records of stream " + name + " are past its retention"));
         }
-        if (view.rulesChangedAt(Edition.SEVENTH) > stream.createdAt()) {
+        if (view.rulesChangedAt(Level7.RECORDS_CAN_BE_BACKFILLED) > stream.createdAt()) {
             bounds.add(after(
-                    Math.min(view.time(), view.rulesChangedAt(Edition.SEVENTH)),
+                    Math.min(view.time(), view.rulesChangedAt(Level7.RECORDS_CAN_BE_BACKFILLED)),
                     "the earlier records were taken by a release before 0.4.0"));
         }
         if (needsSpells) {

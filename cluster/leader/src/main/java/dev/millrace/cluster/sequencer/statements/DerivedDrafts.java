@@ -13,8 +13,8 @@ import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.RootClocks;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.WindowClock;
-import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.WindowGrid;
+import dev.millrace.engine.time.rules.Level3;
 import dev.millrace.records.Condition.Derived.Place;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
@@ -88,8 +88,8 @@ final class DerivedDrafts {
                         .get(input)
                         .asRead(inputs.get(input).passedEnd(view)))
                 .toArray();
-        boolean beginApart =
-                view.follows(Edition.THIRD) && Arrays.stream(starts).distinct().count() > 1;
+        boolean beginApart = view.follows(Level3.INPUTS_MAY_BEGIN_APART)
+                && Arrays.stream(starts).distinct().count() > 1;
         long start =
                 Arrays.stream(starts).reduce(beginApart ? Math::min : Math::max).orElseThrow();
         long completeFrom = 0;
@@ -179,7 +179,7 @@ final class DerivedDrafts {
                 .filter(stream -> !dropped.contains(stream.streamId()))
                 .mapToInt(stream -> stream.lives().length)
                 .sum();
-        if (view.follows(Edition.THIRD) && inUse + more > DerivedStreams.MOST_INPUTS) {
+        if (view.follows(Level3.INPUTS_OF_DERIVED_STREAMS_ARE_LIMITED) && inUse + more > DerivedStreams.MOST_INPUTS) {
             throw Draft.refusal(
                     ErrorCode.LIMIT_EXCEEDED,
                     line,

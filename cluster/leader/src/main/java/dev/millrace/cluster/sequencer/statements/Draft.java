@@ -10,7 +10,8 @@ import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.Staging;
 import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.cluster.view.StreamInfo;
-import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.rules.Level3;
+import dev.millrace.engine.time.rules.Level9;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
@@ -71,8 +72,8 @@ final class Draft {
 
     Draft(ClusterView view, Registry registry, long time) {
         catalog = view.catalog();
-        dropsOrphans = view.follows(Edition.THIRD);
-        tellsOfWindowsGivenUp = view.follows(Edition.NINTH);
+        dropsOrphans = view.follows(Level3.UNREAD_SUBQUERIES_CAN_BE_DROPPED);
+        tellsOfWindowsGivenUp = view.follows(Level9.DROPS_TELL_OF_WINDOWS_GIVEN_UP);
         endings = new Arrears(view, time);
         streams = new StreamDrafts(view, registry, time, steps::add);
         derived = new DerivedDrafts(view, streams, steps::add);

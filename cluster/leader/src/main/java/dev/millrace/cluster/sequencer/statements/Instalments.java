@@ -8,7 +8,7 @@ import dev.millrace.cluster.view.Definition;
 import dev.millrace.cluster.view.Outcome;
 import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.cluster.view.Submission;
-import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.rules.Level3;
 import dev.millrace.records.wire.Codec;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -118,7 +118,7 @@ public final class Instalments {
             return false;
         }
         Submission.Definitions underWay = (Submission.Definitions) envelope.submission();
-        if (view.follows(Edition.THIRD)
+        if (view.follows(Level3.DROPS_WAIT_FOR_A_REQUEST_THAT_THEY_WOULD_UPSET)
                 && ((request.number() != null && request.number().equals(underWay.number()))
                         || request.statements().stream().anyMatch(statement -> couldUpset(statement, underWay)))) {
             return true;

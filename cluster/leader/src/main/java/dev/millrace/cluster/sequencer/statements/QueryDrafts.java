@@ -17,6 +17,10 @@ import dev.millrace.engine.Lane;
 import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.WindowGrid;
+import dev.millrace.engine.time.rules.Level3;
+import dev.millrace.engine.time.rules.Level5;
+import dev.millrace.engine.time.rules.Level7;
+import dev.millrace.engine.time.rules.Level8;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
 import dev.millrace.records.MillraceException;
@@ -143,7 +147,7 @@ final class QueryDrafts {
         if (existing == null
                 || !existing.isLive()
                 || !existing.newestDefinition().text().equals(repeat.text())
-                || (view.follows(Edition.SEVENTH)
+                || (view.follows(Level7.A_STOPPED_QUERY_IS_NOT_REPEATED)
                         && (isStopped(existing.life()) || isStopped(existing.newestDefinition())))) {
             throw new MillraceException(ErrorCode.BAD_SQL, repeat.fault());
         }
@@ -213,7 +217,7 @@ final class QueryDrafts {
         if (purged.add(purge.name().key())) {
             catalog.lives(purge.name())
                     .forEach(life -> steps.accept(new Step(new Change.ResultsPurged(life.id(), time), "")));
-            if (newest.measured() != null && view.follows(Edition.THIRD)) {
+            if (newest.measured() != null && view.follows(Level3.PURGES_LOG_THEIR_LAST_WINDOW)) {
                 long end = Math.max(newest.givesEndsAfter(), newest.clock().endAt(time, view));
                 steps.accept(new Step(new Change.PurgedEnds(newest.id(), end), ""));
             }
@@ -231,7 +235,7 @@ final class QueryDrafts {
         Stream<Standing> untouched = streamIds.stream()
                 .flatMap(catalog::queriesOn)
                 // Earlier editions put a name where its oldest life is, and sort every life to do so.
-                .filter(query -> !query.isDropped() || !view.follows(Edition.SEVENTH))
+                .filter(query -> !query.isDropped() || !view.follows(Level7.CASCADES_GO_BY_LIVE_QUERIES))
                 .sorted(Comparator.comparingLong(QueryInfo::id))
                 .filter(query -> reads.test(query.registration()))
                 .map(QueryInfo::name)
@@ -260,7 +264,8 @@ final class QueryDrafts {
                     ErrorCode.BAD_SQL, line, what + " has stopped; start it again first, with CREATE OR REPLACE");
         }
         QueryInfo newest = standing.newestDefinition().definition();
-        if (newest.id() != query.id() && !(view.follows(Edition.SEVENTH) && suitsReaders(query, newest))) {
+        if (newest.id() != query.id()
+                && !(view.follows(Level7.READ_QUERIES_CAN_BE_REPLACED) && suitsReaders(query, newest))) {
             throw Draft.refusal(
                     ErrorCode.NAME_IN_USE,
                     line,
@@ -321,16 +326,17 @@ final class QueryDrafts {
         }
         Replacement replacement = new Replacement(existing.life().definition(), create, stream);
         String unkept = replacement.obstacleToState(
-                view.follows(Edition.THIRD), view.resultRetentions().canBeLengthened());
+                view.follows(Level3.REPLACEMENTS_MIND_ADDED_COLUMNS),
+                view.resultRetentions().canBeLengthened());
         if (unkept != null) {
             throw Draft.refusal(ErrorCode.BAD_SQL, create.line(), unkept);
         } else if (replacement.isOfAlarm()) {
             return replaceRule(existing.life().definition(), create);
         }
-        String changed =
-                view.follows(Edition.SEVENTH) && !derived.reading(create.name()).isEmpty()
-                        ? replacement.obstacleToReaders(() -> isUnderCounter(create.name()))
-                        : "anything";
+        String changed = view.follows(Level7.READ_QUERIES_CAN_BE_REPLACED)
+                        && !derived.reading(create.name()).isEmpty()
+                ? replacement.obstacleToReaders(() -> isUnderCounter(create.name()))
+                : "anything";
         if (changed != null) {
             checkUnread(
                     create, "a replacement cannot change " + changed + ", so drop those first, and create them again");
@@ -406,7 +412,7 @@ final class QueryDrafts {
 
     /** From {@link Edition#EIGHTH}, an alarm's may be planned on the columns that the running one knows. */
     private StreamInfo streamOfReplacement(RegisteredQuery running, Definition.OfQuery create) {
-        if (running.isAlarm() && view.follows(Edition.EIGHTH)) {
+        if (running.isAlarm() && view.follows(Level8.REPLACED_ALARMS_KEEP_THEIR_COLUMNS)) {
             StreamInfo live = streams.live(create.stream(), create.line());
             if (live.id() == running.streamId() && live.schema().version() > running.schemaVersion()) {
                 StreamInfo asKnown = live.withSchema(live.schema().asOf(running.schemaVersion()));
@@ -470,10 +476,12 @@ final class QueryDrafts {
                             + " follow its own; use another name until its results expire");
         }
         measured = Objects.requireNonNullElse(query.measured(), measured);
-        if (previous != null && previous.clock() instanceof WindowClock.OfData && view.follows(Edition.FIFTH)) {
+        if (previous != null
+                && previous.clock() instanceof WindowClock.OfData
+                && view.follows(Level5.A_NEW_LIFE_IS_SET_APART_FROM_THE_LAST)) {
             measured = setApart(measured, registration);
         }
-        return (registration.isAlarm() && previous != null && view.follows(Edition.THIRD)
+        return (registration.isAlarm() && previous != null && view.follows(Level3.A_NEW_ALARM_JUDGES_AFTER_THE_LAST)
                         ? judgingAfter(measured.givesAfter(), query)
                         : query)
                 .onMeasuredTime(measured);

@@ -23,8 +23,11 @@ import dev.millrace.engine.Engine;
 import dev.millrace.engine.Lane;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.RegisteredQuery;
-import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
+import dev.millrace.engine.time.rules.Level2;
+import dev.millrace.engine.time.rules.Level3;
+import dev.millrace.engine.time.rules.Level7;
+import dev.millrace.engine.time.rules.Level8;
 import dev.millrace.records.Invariants;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
@@ -109,14 +112,14 @@ public final class Registry {
             rights = judge(caller, statements, draft, roomBytes, isInstalment);
         } catch (MillraceException refusal) {
             Outcome refused = new Outcome.Refused(refusal.code(), refusal.getMessage());
-            return refused.equals(ApplyPlan.DRY_RUN_PASSED) && view.follows(Edition.EIGHTH)
+            return refused.equals(ApplyPlan.DRY_RUN_PASSED) && view.follows(Level8.DRY_RUNS_GIVE_THEIR_RESULTS)
                     ? new Outcome.Defined(draft.results())
                     : refused;
         }
         draft.steps().forEach(step -> enact(step.change(), step.text(), make));
         draft.lastChanges().forEach(change -> enact(change, "", make));
         // Earlier ticks named no owners, and must be made again as they were.
-        rights.consequences().forEach(view.follows(Edition.SEVENTH) ? make : view::apply);
+        rights.consequences().forEach(view.follows(Level7.OWNERS_ARE_IN_THE_VIEW) ? make : view::apply);
         if ((isInstalment || draft.isOfApply()) && !draft.steps().isEmpty()) {
             settledAt = time;
         }
@@ -259,13 +262,14 @@ public final class Registry {
     /** Lets each understudy take over whose {@link Succession} is due, unless it has stopped or is still being backfilled. If more are due than one tick can take, the rest wait for a later one in which they are. */
     public void finishMoves(long lastTime, Consumer<Change> make) {
         long time = view.time();
-        int room = view.follows(Edition.SEVENTH) ? Cascade.QUERIES : Integer.MAX_VALUE;
+        int room = view.follows(Level7.HANDOVERS_IN_A_TICK_ARE_LIMITED) ? Cascade.QUERIES : Integer.MAX_VALUE;
         for (LongIterator ids = successions.worthALookAt(time).iterator(); ids.hasNext() && room > 0; ) {
             QueryInfo understudy = Objects.requireNonNull(view.catalog().query(ids.nextLong()));
             Succession succession = successions.of(understudy);
             successions.leaveUntil(understudy.id(), succession.notDueBefore(view));
-            OptionalLong overshot =
-                    view.follows(Edition.THIRD) ? succession.overshotEnd(lastTime, view) : OptionalLong.empty();
+            OptionalLong overshot = view.follows(Level3.HANDOVERS_CAN_BE_BACKDATED)
+                    ? succession.overshotEnd(lastTime, view)
+                    : OptionalLong.empty();
             if ((overshot.isPresent() || succession.isDue(view))
                     && !isStopped(understudy.id())
                     && view.backfills().of(understudy.shard()) == null) {
@@ -297,7 +301,7 @@ public final class Registry {
     }
 
     boolean startsHeavy(RegisteredQuery query) {
-        return !view.follows(Edition.SECOND) && heavy.suspects(query);
+        return !view.follows(Level2.HEAVY_QUERIES_FORK) && heavy.suspects(query);
     }
 
     public HeavyQueries heavy() {
@@ -410,7 +414,7 @@ public final class Registry {
 
     /** Where the query would be if it were created now. */
     private ShardId foundingShardOf(RegisteredQuery query) {
-        return view.follows(Edition.SEVENTH)
+        return view.follows(Level7.QUERIES_REJOIN_THE_LANE_OF_THEIR_PLAN)
                 ? new ShardId(Lane.of(query.wholePlan()), Engine.partitionOf(query.plan(), ClusterView.PARTITIONS))
                 : HeavyQueries.foundingShardOf(query);
     }

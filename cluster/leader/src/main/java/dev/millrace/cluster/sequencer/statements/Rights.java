@@ -8,7 +8,8 @@ import dev.millrace.cluster.view.Owners;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.Role;
 import dev.millrace.cluster.view.Staging;
-import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.rules.Level3;
+import dev.millrace.engine.time.rules.Level7;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
@@ -83,7 +84,7 @@ final class Rights {
                 admit(change);
             }
         }
-        if (!othersReaders.isEmpty() && view.follows(Edition.SEVENTH)) {
+        if (!othersReaders.isEmpty() && view.follows(Level7.CASCADES_SPARE_OTHERS_QUERIES)) {
             throw new MillraceException(
                     ErrorCode.FORBIDDEN,
                     "CASCADE would drop " + Name.someOf(List.copyOf(othersReaders))
@@ -204,8 +205,9 @@ final class Rights {
     /** A name that is dropped and created stays its owner's. In release 0.3.0 a CASCADE could end another's query, and take its name. */
     private void settle(QueryInfo query) {
         String key = query.name().key();
-        boolean keepsOwners = view.follows(Edition.SEVENTH)
-                || (caller.isNamed() && (caller.has(Role.ADMIN) || !view.follows(Edition.THIRD)));
+        boolean keepsOwners = view.follows(Level7.OWNERS_ARE_IN_THE_VIEW)
+                || (caller.isNamed()
+                        && (caller.has(Role.ADMIN) || !view.follows(Level3.A_NAME_PASSES_TO_WHOEVER_CREATES_IT_AGAIN)));
         if (droppedKeys.remove(key) && !keepsOwners) {
             changed.put(key, Optional.empty());
         }
@@ -240,7 +242,7 @@ final class Rights {
     }
 
     private void requireOwner(Name query) {
-        String owner = view.follows(Edition.SEVENTH) ? ownerOf(query.key()) : owners.of(query.key());
+        String owner = view.follows(Level7.OWNERS_ARE_IN_THE_VIEW) ? ownerOf(query.key()) : owners.of(query.key());
         if (!owners.actsFor(caller, owner)) {
             String who = owner == null ? "an administrator" : "its owner, " + owner + ", or an administrator";
             throw new MillraceException(

@@ -7,7 +7,7 @@ import dev.millrace.cluster.view.Sink;
 import dev.millrace.cluster.view.SinkPosition;
 import dev.millrace.cluster.view.SinkWatch;
 import dev.millrace.cluster.view.StatementResult;
-import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.rules.Level8;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
 import dev.millrace.records.Name;
@@ -130,7 +130,7 @@ final class SinkDrafts {
 
     /** The view puts a replacement where the old one was, for each name that both follow. */
     private Sink replace(Sink existing, Statement.CreateSink given) {
-        boolean keepsSecrets = view.follows(Edition.EIGHTH);
+        boolean keepsSecrets = view.follows(Level8.REPLACED_SINKS_KEEP_THEIR_SECRETS);
         Statement.CreateSink create = keepsSecrets
                 ? new Statement.CreateSink(
                         given.name(),
@@ -158,7 +158,7 @@ final class SinkDrafts {
         }
         return existing.sendsTheSameAs(create)
                 ? existing.withTarget(create.target())
-                : begin(create).withPaused(existing.paused() && view.follows(Edition.EIGHTH));
+                : begin(create).withPaused(existing.paused() && view.follows(Level8.REPLACED_SINKS_STAY_PAUSED));
     }
 
     private Sink begin(Statement.CreateSink create) {

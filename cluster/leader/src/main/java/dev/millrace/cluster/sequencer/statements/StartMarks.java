@@ -6,8 +6,8 @@ import dev.millrace.cluster.view.DerivedStream;
 import dev.millrace.cluster.view.OwnMarks;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.engine.alarm.Leans;
-import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.WindowGrid;
+import dev.millrace.engine.time.rules.Level9;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -59,7 +59,7 @@ public final class StartMarks {
 
     /** The streams under it must have had theirs. A join with a side that has yet to begin may give rows that it should not. */
     public Optional<Change> rowsOf(DerivedStream stream) {
-        if (!view.follows(Edition.NINTH)) {
+        if (!view.follows(Level9.READERS_KNOW_WHICH_ROWS_ARE_PARTIAL)) {
             return Optional.empty();
         }
         QueryInfo first = stream.input(0, view.catalog());

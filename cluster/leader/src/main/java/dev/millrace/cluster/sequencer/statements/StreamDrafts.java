@@ -8,7 +8,7 @@ import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Definition;
 import dev.millrace.cluster.view.Retentions;
 import dev.millrace.cluster.view.StreamInfo;
-import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.rules.Level3;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
 import dev.millrace.records.Name;
@@ -48,7 +48,7 @@ final class StreamDrafts {
         this.steps = steps;
         nextId = catalog.nextStreamId();
         // Since the third edition, dropped streams count only by their memory, until they are forgotten.
-        mostEver = view.follows(Edition.THIRD) ? Integer.MAX_VALUE - 1 : Limits.STREAMS_EVER;
+        mostEver = view.follows(Level3.DROPPED_STREAMS_ARE_FORGOTTEN) ? Integer.MAX_VALUE - 1 : Limits.STREAMS_EVER;
         int liveDerived = view.derived().all().size();
         declared = new Quota(
                 "streams", Limits.STREAMS, catalog.liveStreams().size() - liveDerived, nextId - catalog.derivedEver());

@@ -4,8 +4,9 @@ import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.MissedRows;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.WindowClock;
-import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.WindowGrid;
+import dev.millrace.engine.time.rules.Level5;
+import dev.millrace.engine.time.rules.Level8;
 import dev.millrace.records.Limits;
 import dev.millrace.sql.plan.Cadence;
 import java.util.OptionalLong;
@@ -36,7 +37,8 @@ record Succession(WindowGrid leaving, WindowGrid coming, QueryInfo query, QueryI
     boolean isDue(ClusterView view) {
         long time = query.clock().endAt(view.time(), view);
         // A query may begin ahead of its clock, and so may its subscribers' cursors.
-        boolean hasBegun = time >= query.givesEndsAfter() || !view.follows(Edition.FIFTH);
+        boolean hasBegun =
+                time >= query.givesEndsAfter() || !view.follows(Level5.HANDOVERS_WAIT_FOR_THE_QUERY_TO_BEGIN);
         return hasBegun && areLevelAt(view.time(), view) && isDueAt(time, time, view);
     }
 
@@ -75,7 +77,7 @@ record Succession(WindowGrid leaving, WindowGrid coming, QueryInfo query, QueryI
      */
     long handoverTime(long end, long lastTime, ClusterView view) {
         long acceptedAt = view.time() - 1;
-        boolean comesBeforeRows = view.follows(Edition.EIGHTH)
+        boolean comesBeforeRows = view.follows(Level8.HANDOVERS_COME_BEFORE_THE_TICKS_ROWS)
                 && query.measured() != null
                 && acceptedAt > lastTime
                 && query.clock().endAt(acceptedAt, view) >= firstEndOfEitherAfter(end);

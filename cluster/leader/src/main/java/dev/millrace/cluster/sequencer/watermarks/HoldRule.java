@@ -14,10 +14,14 @@ import dev.millrace.cluster.view.Stranded;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.engine.Lane;
-import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Holds;
 import dev.millrace.engine.time.Landed;
+import dev.millrace.engine.time.rules.Level3;
+import dev.millrace.engine.time.rules.Level5;
+import dev.millrace.engine.time.rules.Level7;
+import dev.millrace.engine.time.rules.Level8;
+import dev.millrace.engine.time.rules.NewRule;
 import dev.millrace.records.Condition;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.Watermark;
@@ -72,7 +76,7 @@ public final class HoldRule {
 
     /** Comes before the tick with this time judges any row, while the view still has the time of the one before. */
     public void apply(Proposal proposal, long time) {
-        boolean isThird = follows(Edition.THIRD, proposal);
+        boolean marksStalls = follows(Level3.STALLS_ARE_MARKED, proposal);
         keepingUp.clear();
         for (Decision decision : proposal.decisions()) {
             if (decision instanceof Decision.CutHold cut && isLive(cut.streamId())) {
@@ -92,12 +96,12 @@ public final class HoldRule {
             if (decision instanceof Decision.AllHeldUp all) {
                 streamsInUse()
                         .filter(stream -> all.pastBound() || all.overdueMs() > Patience.of(stream))
-                        .forEach(stream -> cover(stream, time, until(time, 0), all.pastBound(), isThird));
-                if (isThird && isStall(all)) {
+                        .forEach(stream -> cover(stream, time, until(time, 0), all.pastBound(), marksStalls));
+                if (marksStalls && isStall(all)) {
                     boolean sparesUnused = !view.doubtsEverySilence()
                             && !all.pastBound()
                             && all.overdueMs() <= SPARED_AT_SEVENTH_MS
-                            && view.follows(Edition.SEVENTH);
+                            && view.follows(Level7.SHORT_STALLS_SPARE_UNUSED_STREAMS);
                     streamsInUse()
                             .filter(stream -> !sparesUnused || view.nextOffset(stream.id()) > 0)
                             .forEach(stream -> noteStall(stream, proposal, time, 0));
@@ -111,19 +115,19 @@ public final class HoldRule {
                                 stream, view.spells(stream.id()).holds().clockAt(view.time()), until(time, 0), true));
             } else if (decision instanceof Decision.OutOfStep off
                     && off.distortsStamps()
-                    && (!isThird || jumps(off, time))) {
-                streamsInUse().forEach(stream -> markForClock(stream, time, isThird));
+                    && (!marksStalls || jumps(off, time))) {
+                streamsInUse().forEach(stream -> markForClock(stream, time, marksStalls));
             }
         }
         for (Envelope envelope : proposal.envelopes()) {
             if (envelope.submission() instanceof Submission.HeldUp sign) {
                 for (StreamInfo stream : streamsOf(sign)) {
-                    cover(stream, time, until(time, sign.retryAfterMs()), false, isThird);
+                    cover(stream, time, until(time, sign.retryAfterMs()), false, marksStalls);
                     lengthenDelay(stream, time);
                 }
             } else if (envelope.submission() instanceof Submission.Stalled stalled) {
                 for (StreamInfo stream : streamsOf(stalled.sign())) {
-                    cover(stream, time, until(time, stalled.sign().retryAfterMs()), false, isThird);
+                    cover(stream, time, until(time, stalled.sign().retryAfterMs()), false, marksStalls);
                     noteStall(stream, proposal, time, stalled.sign().retryAfterMs());
                 }
             } else if (envelope.submission() instanceof Submission.NodeHeldUp sign) {
@@ -147,7 +151,7 @@ public final class HoldRule {
             }
         }
         waitForProducers(time);
-        if (isThird
+        if (marksStalls
                 && proposal.decisions().stream()
                         .anyMatch(each -> each instanceof Decision.OutOfStep off && off.distortsStamps())) {
             // A lead closes no window early while the watermark is held. The voters' clocks may only seem to lag, as
@@ -227,9 +231,9 @@ public final class HoldRule {
     }
 
     /** The stall of an upgrade ends with the tick that begins the new rules. */
-    private boolean follows(Edition edition, Proposal proposal) {
-        return view.follows(edition)
-                || (view.time() > 0 && proposal.decisions().contains(new Decision.BeginEdition(edition)));
+    private boolean follows(NewRule rule, Proposal proposal) {
+        return view.follows(rule)
+                || (view.time() > 0 && proposal.decisions().contains(new Decision.BeginEdition(rule.edition())));
     }
 
     /**
@@ -257,7 +261,7 @@ public final class HoldRule {
 
     private void noteStall(StreamInfo stream, Proposal proposal, long time, long waitMs) {
         markDelay(stream, until(time, waitMs));
-        if (follows(Edition.SEVENTH, proposal) && takesRecords(stream)) {
+        if (follows(Level7.RECOVERY_FROM_A_STALL_IS_TRACKED, proposal) && takesRecords(stream)) {
             recovery.noteStall(
                     stream.id(),
                     stalledSince(proposal, time),
@@ -315,7 +319,8 @@ public final class HoldRule {
         for (StreamInfo stream : view.catalog().liveStreams()) {
             if (view.spells(stream.id()).delayedBefore() >= time) {
                 isAnyMarked = true;
-            } else if (takesRecords(stream) && (view.nextOffset(stream.id()) > 0 || !view.follows(Edition.SEVENTH))) {
+            } else if (takesRecords(stream)
+                    && (view.nextOffset(stream.id()) > 0 || !view.follows(Level7.SHORT_STALLS_SPARE_UNUSED_STREAMS))) {
                 return true;
             } else {
                 isAnySpared |= takesRecords(stream);
@@ -352,7 +357,7 @@ public final class HoldRule {
     private void lengthenDelay(StreamInfo stream, long time) {
         Spells spells = view.spells(stream.id());
         long until = until(time, 0);
-        if (view.follows(Edition.FIFTH)
+        if (view.follows(Level5.LESSER_SIGNS_LENGTHEN_A_DELAY)
                 && takesRecords(stream)
                 && time < spells.delayedBefore()
                 && until > spells.delayedBefore()) {
@@ -367,7 +372,7 @@ public final class HoldRule {
         for (StreamInfo stream : view.catalog().liveStreams()) {
             if (takesRecords(stream) && (time <= stranded.anyStreamUntil() || streamIds.contains(stream.id()))) {
                 markDelay(stream, until(time, 0));
-                if (view.follows(Edition.SEVENTH)) {
+                if (view.follows(Level7.RECOVERY_FROM_A_STALL_IS_TRACKED)) {
                     recovery.noteStall(stream.id(), view.time(), time, until(time, 0), OptionalLong.empty());
                 }
                 mark(stream, view.spells(stream.id()).holds().clockAt(view.time()), until(time, 0), true);
@@ -387,7 +392,7 @@ public final class HoldRule {
         }
     }
 
-    private void cover(StreamInfo stream, long time, long until, boolean pastBound, boolean isThird) {
+    private void cover(StreamInfo stream, long time, long until, boolean pastBound, boolean marksStalls) {
         if (!takesRecords(stream)) {
             return;
         }
@@ -404,19 +409,21 @@ public final class HoldRule {
         boolean marking = spells.markedBefore() > before;
         boolean isCut = holding && spells.isHoldCut() && until > spells.heldUntil();
         if (until > spells.heldUntil() && (holding ? before - from <= BOUND_MS && !isCut : !marking)) {
-            long step = view.follows(Edition.EIGHTH) ? Math.min(until, Lane.WHOLE_SECONDS.epochEnd(time)) : until;
+            long step = view.follows(Level8.HOLDS_GROW_A_SECOND_AT_A_TIME)
+                    ? Math.min(until, Lane.WHOLE_SECONDS.epochEnd(time))
+                    : until;
             if (step > holds.lastUntil() && !keepingUp.contains(stream.id())) {
                 make.accept(new Change.WatermarkHeld(stream.id(), new Holds.Hold(from, step)));
             }
             if (step < until) {
                 make.accept(new Change.HoldOwed(stream.id(), until, false));
             }
-        } else if (isThird && time - before > BOUND_MS && time > holds.lastUntil()) {
+        } else if (marksStalls && time - before > BOUND_MS && time > holds.lastUntil()) {
             // The windows that end in a long stall then close together, and are told as one loss.
             make.accept(new Change.WatermarkHeld(stream.id(), new Holds.Hold(from, Lane.WHOLE_SECONDS.epochEnd(time))));
         }
         if (pastBound || marking || isCut || time - from > BOUND_MS) {
-            mark(stream, from, until, isThird);
+            mark(stream, from, until, marksStalls);
         }
     }
 
@@ -443,11 +450,11 @@ public final class HoldRule {
     }
 
     /** No hold can help while the log's time is not the senders'. */
-    private void markForClock(StreamInfo stream, long time, boolean isThird) {
+    private void markForClock(StreamInfo stream, long time, boolean marksStalls) {
         if (stream.schema().watermark() != null
                 && takesRecords(stream)
                 && time > view.spells(stream.id()).markedBefore()) {
-            mark(stream, view.time(), Lane.WHOLE_SECONDS.epochEnd(time), isThird);
+            mark(stream, view.time(), Lane.WHOLE_SECONDS.epochEnd(time), marksStalls);
         }
     }
 }

@@ -18,11 +18,11 @@ public record Sharing(int streamId, int last, long sharedAt, long movedAt) {
     }
 
     /** With a request, which is older if all its stamps are before the stream's newest. */
-    Sharing and(@Nullable ProducerNumber number, boolean isSeventh, int node, boolean isOlder, long time) {
+    Sharing and(@Nullable ProducerNumber number, boolean hashesAsSender, int node, boolean isOlder, long time) {
         boolean isNamed = number != null && number.goesByNumber();
         int producer = !isNamed
                 ? node
-                : isSeventh
+                : hashesAsSender
                         ? Long.hashCode(Sender.producerOf(number))
                         : Objects.requireNonNull(number).producerId().hashCode();
         // A producer's first request may simply follow another's last.

@@ -4,6 +4,7 @@ import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Outcome;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.rules.Level8;
 import dev.millrace.records.Condition;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
@@ -270,7 +271,7 @@ public final class StatedSources {
     }
 
     private void remember(int streamId, OfStream stream, Source silent) {
-        if (view.follows(Edition.EIGHTH)
+        if (view.follows(Level8.SILENT_SOURCES_ARE_REMEMBERED)
                 && Objects.requireNonNull(ruleOf(streamId)).followsData()) {
             Name name = stream.givenUp.size() < MOST_GIVEN_UP ? silent.name : new Name(false, "");
             long through = Math.min(silent.through, stream.givenUp.getOrDefault(name, silent).through);

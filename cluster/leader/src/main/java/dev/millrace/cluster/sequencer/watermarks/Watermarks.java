@@ -16,6 +16,12 @@ import dev.millrace.engine.time.DataClock;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Holds;
 import dev.millrace.engine.time.StampSummary;
+import dev.millrace.engine.time.rules.Level3;
+import dev.millrace.engine.time.rules.Level4;
+import dev.millrace.engine.time.rules.Level5;
+import dev.millrace.engine.time.rules.Level6;
+import dev.millrace.engine.time.rules.Level7;
+import dev.millrace.engine.time.rules.Level8;
 import dev.millrace.records.Watermark;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -119,10 +125,10 @@ public final class Watermarks {
     public void observe(int streamId, @Nullable StampSummary request) {
         if (request != null) {
             clockOf(streamId).skipIntervalOver(recovery.stalledAt(streamId), view.time());
-            clockOf(streamId).observe(request, view.time(), view.follows(Edition.SIXTH));
+            clockOf(streamId).observe(request, view.time(), view.follows(Level6.JUMPS_OF_TIME_CAN_BE_CHAINED));
             restless.add(streamId);
             for (StampSummary.Run run : request.runs()) {
-                if (!clockOf(streamId).believes(run.to()) && view.follows(Edition.FOURTH)) {
+                if (!clockOf(streamId).believes(run.to()) && view.follows(Level4.UNBELIEVED_STAMPS_ARE_LOGGED)) {
                     ahead.computeIfAbsent(streamId, id -> new ArrayList<>()).add(run);
                 }
             }
@@ -132,7 +138,7 @@ public final class Watermarks {
     /** For each batch once it has been observed, with the submission that brought it. Only requests that added rows count. */
     public void noteProducers(Submission.DurableBatch batch, Submission submission, TickBatch logged, long time) {
         int streamId = batch.streamId();
-        if (!view.follows(Edition.SIXTH)
+        if (!view.follows(Level6.A_STREAMS_PRODUCERS_ARE_TRACKED)
                 || ruleOf(streamId) == null
                 || view.derived().get(streamId) != null) {
             return;
@@ -164,13 +170,20 @@ public final class Watermarks {
             boolean isOlder =
                     stamps.runs().stream().allMatch(run -> clockOf(streamId).believes(run.to() + 1));
             Sharing before = sharing.getOrDefault(streamId, new Sharing(streamId, node, 0, 0));
-            sharing.put(streamId, before.and(request.number(), view.follows(Edition.SEVENTH), node, isOlder, time));
+            sharing.put(
+                    streamId,
+                    before.and(
+                            request.number(),
+                            view.follows(Level7.PRODUCERS_ARE_HASHED_AS_SENDERS),
+                            node,
+                            isOlder,
+                            time));
         }
     }
 
     /** After the tick's batches, and before its definitions. */
     public void move(long lastTime, long time, Consumer<Change> make) {
-        if (view.follows(Edition.THIRD)) {
+        if (view.follows(Level3.WATERMARKS_LEARN_THEIR_STREAMS_HABITS)) {
             outdated.forEach(streamId -> renew(streamId, time, make));
             outdated.clear();
         }
@@ -198,7 +211,9 @@ public final class Watermarks {
                 sources.onMoved(streamId, clock.watermark(), time);
             }
             long unheld = clock.unheldAt(Math.min(time - 1, stated));
-            if ((view.follows(Edition.EIGHTH) || (view.follows(Edition.SIXTH) && !view.follows(Edition.SEVENTH)))
+            if ((view.follows(Level8.UNHELD_WATERMARKS_ARE_LOGGED_AGAIN)
+                            || (view.follows(Level6.UNHELD_WATERMARKS_ARE_LOGGED)
+                                    && !view.follows(Level7.UNHELD_WATERMARKS_ARE_NOT_LOGGED)))
                     && isHeld
                     && unheld
                             > Math.max(clock.watermark(), view.spells(streamId).unheldBy(time))) {
@@ -220,7 +235,7 @@ public final class Watermarks {
 
     private Map<Integer, Footing> footingsOf(Set<Integer> streamIds) {
         Map<Integer, Footing> footings = new TreeMap<>();
-        if (view.follows(Edition.SEVENTH)) {
+        if (view.follows(Level7.RECORDS_CAN_BE_BACKFILLED)) {
             streamIds.forEach(id -> footings.put(id, view.footingOf(id)));
         }
         return footings;
@@ -238,7 +253,7 @@ public final class Watermarks {
 
     /** Marks outlast a stall, for the sake of its backlog. No request is held up meanwhile. */
     private boolean mayDelayARequest(int streamId, long time) {
-        return view.follows(Edition.SEVENTH)
+        return view.follows(Level7.RECOVERY_FROM_A_STALL_IS_TRACKED)
                 ? recovery.isStalled(streamId, time)
                 : view.spells(streamId).delayedBefore() > time;
     }
@@ -268,7 +283,7 @@ public final class Watermarks {
     private boolean isHeld(int streamId, long time) {
         long clock = clockAt(streamId, time);
         return clock < time
-                && view.follows(Edition.FIFTH)
+                && view.follows(Level5.HOLDS_STOP_WATERMARKS_ON_DATA)
                 && !Objects.requireNonNull(ruleOf(streamId))
                         .isReplay(clockOf(streamId).watermark(), clock);
     }
@@ -399,7 +414,7 @@ public final class Watermarks {
     private DataClock clockOf(int streamId) {
         return clocks.computeIfAbsent(streamId, id -> {
             Watermark rule = Objects.requireNonNull(ruleOf(id));
-            if (view.follows(Edition.THIRD)) {
+            if (view.follows(Level3.WATERMARKS_LEARN_THEIR_STREAMS_HABITS)) {
                 return new DataClock(rule);
             }
             outdated.add(id);

@@ -9,7 +9,6 @@ import dev.millrace.cluster.view.BatchId;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.TickBatch;
-import dev.millrace.engine.time.Edition;
 import dev.millrace.records.wire.Bytes;
 import java.util.HashSet;
 import java.util.List;
@@ -87,10 +86,10 @@ public final class Batches implements BatchSource {
     @Override
     public void fetchIfWithin(int mostBytes, TickBatch batch, Consumer<Fetched> then) {
         Bytes rows = cache.get(batch.id());
-        if (rows == null && view.follows(Edition.EIGHTH)) {
+        if (rows == null) {
             search.findIfWithin(mostBytes, batch, fetched -> loop.execute(() -> then.accept(fetched)));
         } else {
-            Fetched known = rows == null ? new Fetched.Unreachable() : within(mostBytes, new Fetched.Found(rows));
+            Fetched known = within(mostBytes, new Fetched.Found(rows));
             loop.execute(() -> then.accept(known));
         }
     }

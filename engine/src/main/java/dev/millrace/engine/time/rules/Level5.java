@@ -1,0 +1,28 @@
+package dev.millrace.engine.time.rules;
+
+import dev.millrace.engine.time.Edition;
+
+/** The rules that came with release 0.3.0 with data format 5. */
+public enum Level5 implements NewRule {
+    A_NEW_LIFE_IS_SET_APART_FROM_THE_LAST,
+    DELAYS_REACH_ALARMS_ON_RECORDS,
+    DISTORTIONS_OF_TIME_ARE_KEPT,
+    HANDOVERS_WAIT_FOR_THE_QUERY_TO_BEGIN,
+    HOLDS_STOP_WATERMARKS_ON_DATA,
+    LESSER_SIGNS_LENGTHEN_A_DELAY,
+    LOSSES_GO_ON_OVER_EVEN_WINDOWS,
+    LOST_STARTS_ARE_SKIPPED_BY_TIME,
+    MARKED_WINDOWS_BREAK_NO_COUNTDOWN,
+    MISSED_CHANGES_ARE_TOLD,
+    MIXED_REQUESTS_GO_IN_INSTALMENTS,
+    NEW_QUERIES_LEARN_OF_THE_LAST_LOSS,
+    NEW_READERS_GET_EVERY_OPEN_MARK,
+    ONE_OF_TWO_NODES_CAN_BE_DRAINED,
+    STOPS_NAME_A_FULL_HEAP,
+    STOPS_SPARE_WINDOWS_FROM_BEFORE_AN_UPGRADE;
+
+    @Override
+    public Edition edition() {
+        return Edition.FIFTH;
+    }
+}

@@ -1,0 +1,2 @@
+/** What each edition has changed, rule by rule. */
+package dev.millrace.engine.time.rules;
