@@ -16,14 +16,16 @@ def of_a_new_reader(s, name, q, starts_at, ends_at):
     """It gets its input's notices, so its first and last are of whole seconds.
 
     The input keeps one count for each step in which its windows may close. The first notice also sums up just those earlier steps that reach past where
-    the reader began, which is taken to be under 5 s behind. There need be none, since a TUMBLE's open windows lack no row.
+    the reader began. That is under 5 s behind, unless it gave an older window, and then it is that window's start. There need be no such step, since a
+    TUMBLE's open windows lack no row.
     """
     rows = missed(s, q, 0, next_end(ends_at - 1, 1000)); first = min(next_end(starts_at, 1000), ends_at); passed = s.watermark_at("r", starts_at - 5000)
     step = gcd(1000, s.o["delay"]); reach = {}
     for at, a, z in rows:
         if next_end(at, 1000) <= starts_at: reach[at // step] = max(z, reach.get(at // step, z))
     def begun_at(end): return serial.notices([(max(at, starts_at), a, z) for at, a, z in rows if reach.get(at // step, inf) > end], ends_at)
-    ends = [passed, *sorted({z for z in reach.values() if z > passed})]
+    given = min(s.results[name], default=inf) - 1000
+    ends = [given] if given < passed else [passed, *sorted({z for z in reach.values() if z > passed})]
     return next((want for want in map(begun_at, ends) if want.get(first) == s.notices[name].get(first)), begun_at(ends[-1]))
 
 
