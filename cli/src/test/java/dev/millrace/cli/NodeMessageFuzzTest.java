@@ -28,6 +28,10 @@ import org.junit.jupiter.api.Test;
 /** Fuzzes the decoding of every record that nodes could send or store, so a new message is covered as it is written. */
 class NodeMessageFuzzTest {
     private static final int TRIES_FOR_A_SAMPLE = 2000;
+
+    /** It is never sent or stored. It holds statements, which hold themselves in a way that no codec can cover. */
+    private static final String UNSENT = "WrittenRows";
+
     private static final Set<Class<?>> BUILT_IN = Set.of(
             boolean.class,
             int.class,
@@ -48,9 +52,10 @@ class NodeMessageFuzzTest {
                         .importPackages("dev.millrace.cluster", "dev.millrace.sql.plan")
                         .stream()
                         .filter(JavaClass::isRecord)
+                        .filter(type -> !type.getSimpleName().equals(UNSENT))
                         .sorted(Comparator.comparing(JavaClass::getName))
                         .<Class<?>>map(JavaClass::reflect)
-                        .filter(type -> isEncodable(type, new HashSet<>(), Set.of()))
+                        .filter(type -> isEncodable(type, new HashSet<>()))
                         .toList();
         assertThat(types).contains(Tick.class, NodeReport.class, Submission.Definitions.class);
         Fuzzer.refusing(MalformedBytesException.class).run(30_000, random -> {
@@ -78,27 +83,21 @@ class NodeMessageFuzzTest {
         throw new AssertionError("found no sample for " + codec);
     }
 
-    private static boolean isEncodable(Type type, Set<Class<?>> seen, Set<Class<?>> enclosing) {
+    private static boolean isEncodable(Type type, Set<Class<?>> seen) {
         if (type instanceof ParameterizedType list) {
-            return list.getRawType() == List.class && isEncodable(list.getActualTypeArguments()[0], seen, enclosing);
+            return list.getRawType() == List.class && isEncodable(list.getActualTypeArguments()[0], seen);
         }
         return type instanceof Class<?> plain
-                && (plain.isEnum() || BUILT_IN.contains(plain) || hasEncodableParts(plain, seen, enclosing));
+                && (plain.isEnum() || BUILT_IN.contains(plain) || hasEncodableParts(plain, seen));
     }
 
-    /** A record has a codec only if it holds itself by way of a sealed type, or not at all. The enclosing ones are those since the last such. */
-    private static boolean hasEncodableParts(Class<?> type, Set<Class<?>> seen, Set<Class<?>> enclosing) {
-        if ((!type.isSealed() && !type.isRecord()) || enclosing.contains(type)) {
+    private static boolean hasEncodableParts(Class<?> type, Set<Class<?>> seen) {
+        if (!type.isSealed() && !type.isRecord()) {
             return false;
-        }
-        Set<Class<?>> around = new HashSet<>();
-        if (type.isRecord()) {
-            around.addAll(enclosing);
-            around.add(type);
         }
         Stream<Type> parts = type.isSealed()
                 ? Stream.of(type.getPermittedSubclasses())
                 : Stream.of(type.getRecordComponents()).map(RecordComponent::getGenericType);
-        return !seen.add(type) || parts.allMatch(part -> isEncodable(part, seen, around));
+        return !seen.add(type) || parts.allMatch(part -> isEncodable(part, seen));
     }
 }

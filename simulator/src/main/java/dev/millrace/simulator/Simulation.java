@@ -3,6 +3,7 @@ package dev.millrace.simulator;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.status.ClusterStatus;
 import dev.millrace.simulator.check.Accounted;
+import dev.millrace.simulator.check.NeverSilentlyStale;
 import dev.millrace.simulator.check.Promise;
 import dev.millrace.simulator.check.Reference;
 import dev.millrace.simulator.check.Repeatable;
@@ -74,7 +75,7 @@ public final class Simulation {
         Shape sized = healthy ? drawn.withHeap(HEALTHY_HEAP_BYTES) : drawn;
         Shape shape = seed >= FIRST_REDUCED_SEED ? sized.withReducers() : sized;
         fleet = new Fleet(world, shape, trace);
-        history.hasSmallHeap = shape.hasSmallHeap();
+        history.heapBytes = shape.heapBytes();
         long packetMicros = fleet.dice().chance(0.5) ? fleet.dice().anyScale(1, DEAREST_PACKET_MICROS) : 0;
         world.network().setPacketMicros(packetMicros);
         fleet.note(shape + ", and a frame costs " + packetMicros + " microseconds");
@@ -150,6 +151,7 @@ public final class Simulation {
         await("the last ticks are read", () -> workload.behind(lastHeardAt));
         Promise.checkAll(history);
         SameOnReplicas.check(fleet);
+        new NeverSilentlyStale().checkInsideWindows(history);
         return summary();
     }
 

@@ -7,8 +7,8 @@ import dev.millrace.cluster.Node;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.records.Ack;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ExpiredLivesTest {
+    private static final long RETENTION_MS = 1_000;
     private static final String CREATE = "CREATE QUERY brief WITH (retention = '1 second') AS SELECT id FROM s";
 
     private final Scene scene = new Scene(3, "SELECT id FROM s");
@@ -74,19 +75,29 @@ class ExpiredLivesTest {
     void queriesThatWereDroppedTogetherExpireAThousandATick() {
         createAndDrop(2_500);
         ClusterView view = ((Node) scene.node(0)).ticks().view();
-        List<Integer> counts = new ArrayList<>(List.of(2_501));
-        scene.world.runUntil(
-                () -> {
-                    int count = view.catalog().queries().size();
-                    if (!counts.contains(count)) {
-                        counts.add(count);
-                    }
-                    return count == 1;
-                },
-                30_000);
-        // The list is applied in instalments, so the odd 500 need not be the last.
-        assertThat(IntStream.range(1, counts.size()).map(at -> counts.get(at - 1) - counts.get(at)))
-                .containsExactlyInAnyOrder(1_000, 1_000, 500);
+        List<Long> left = endsOfDropped(view);
+        assertThat(left).hasSize(2_500);
+        while (!left.isEmpty()) {
+            List<Long> before = left;
+            long cutBefore = view.cut().time();
+            assertThat(scene.world.runUntil(() -> view.catalog().queries().size() != 1 + before.size(), 30_000))
+                    .isTrue();
+            left = endsOfDropped(view);
+            // The list was dropped over several ticks, so a cut may fall among them. One may also come while a step is on its way.
+            assertThat((long) before.size() - left.size())
+                    .isIn(stepAt(cutBefore, before), stepAt(view.cut().time(), before));
+        }
+    }
+
+    private static long stepAt(long cutTime, List<Long> ends) {
+        return ends.stream().filter(end -> end + RETENTION_MS <= cutTime).limit(1_000).count();
+    }
+
+    private static List<Long> endsOfDropped(ClusterView view) {
+        return view.catalog().queries().stream()
+                .filter(QueryInfo::isDropped)
+                .map(QueryInfo::endsAt)
+                .toList();
     }
 
     private void createAndDrop(int count) {

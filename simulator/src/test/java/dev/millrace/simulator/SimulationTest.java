@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @Execution(ExecutionMode.CONCURRENT)
 class SimulationTest {
-    /** It goes back into the quick set when that bug is fixed. */
+    /** The next seed stands in for it in the quick set, until that bug is fixed. */
     private static final long SEED_OF_N10 = 2000009;
 
     static LongStream quickSet() {
@@ -34,7 +34,7 @@ class SimulationTest {
                                 Workload.FIRST_SEED_OF_MANY,
                                 Workload.FIRST_RESHAPING_SEED)
                         .flatMap(first -> LongStream.range(first, first + 10))
-                        .filter(seed -> seed != SEED_OF_N10));
+                        .map(seed -> seed == SEED_OF_N10 ? seed + 1 : seed));
     }
 
     @ParameterizedTest(name = "simulator/run {0} --trace")

@@ -34,7 +34,7 @@ final class BarelyFlinches implements Promise {
             if (heard.line() instanceof ResultLine.Window window
                     && window.end() > session.askedAt
                     && fault.covers(window.end())
-                    && !history.excusesDelay(window, heard.at())) {
+                    && !history.excusesDelay(window.query(), window.end(), heard.at())) {
                 require(
                         heard.at() - window.end() < LONGEST_STALL_MS,
                         () -> "after " + fault + ", " + session + " got the window of "

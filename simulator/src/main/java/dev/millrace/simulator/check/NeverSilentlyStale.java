@@ -5,7 +5,7 @@ import dev.millrace.simulator.history.History;
 import dev.millrace.simulator.history.Session;
 
 /** A subscriber that reads hears a steady beat of progress, and an error if its node is cut off. */
-final class NeverSilentlyStale implements Promise {
+public final class NeverSilentlyStale implements Promise {
     /** The beat is 100 ms, and so is the grain of the measure. */
     private static final long LONGEST_SILENCE_MS = 400;
 
@@ -21,9 +21,6 @@ final class NeverSilentlyStale implements Promise {
             require(
                     session.longestCutOffMs <= LONGEST_CUT_OFF_MS,
                     () -> session + " outlived its node's link by " + session.longestCutOffMs + " ms");
-            require(
-                    session.longestBreakInWindowMs <= LONGEST_SILENCE_MS,
-                    () -> session + " stood inside a window for " + session.longestBreakInWindowMs + " ms");
             long reached = 0;
             for (Session.Heard heard : session.lines) {
                 if (heard.line() instanceof ResultLine.Progress progress) {
@@ -34,6 +31,15 @@ final class NeverSilentlyStale implements Promise {
                     reached = progress.time();
                 }
             }
+        }
+    }
+
+    /** It comes after every other check, so that a seed which shows the open bug N10 has been held to all the rest. */
+    public void checkInsideWindows(History history) {
+        for (Session session : history.sessions) {
+            require(
+                    session.longestBreakInWindowMs <= LONGEST_SILENCE_MS,
+                    () -> session + " stood inside a window for " + session.longestBreakInWindowMs + " ms");
         }
     }
 }

@@ -1,6 +1,7 @@
 package dev.millrace.simulator.check;
 
 import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.simulator.history.History;
 import dev.millrace.simulator.history.Request;
@@ -18,22 +19,26 @@ final class Prompt implements Promise {
 
     private record Delay(long ms, long queryId, ShardId shard, long windowEnd, Session session) {}
 
+    /** A name's last query, and when its end was heard. */
+    private record Predecessor(QueryInfo query, long endedAt) {}
+
     @Override
     public void check(History history, Reference reference) {
         List<Delay> delays = new ArrayList<>();
         for (Session session : history.sessions) {
-            // A name's lives come in order, so a new one cannot be heard before a fork has given the last of the old
-            // one.
-            Map<String, Long> forkEndedAt = new HashMap<>();
+            Map<String, Predecessor> predecessors = new HashMap<>();
             for (Session.Heard heard : session.lines) {
-                if (heard.line() instanceof ResultLine.Ended ended && wasSplitOff(ended, history)) {
-                    forkEndedAt.put(ended.query().name().key(), heard.at());
+                if (heard.line() instanceof ResultLine.Ended ended) {
+                    predecessors.put(ended.query().name().key(), new Predecessor(ended.query(), heard.at()));
                 } else if (heard.line() instanceof ResultLine.Window window
-                        && window.end() > Math.max(owedFrom(session, heard.at(), window, history), session.askedAt)
-                        && !history.excusesDelay(window, heard.at())) {
-                    long dueAt = forkEndedAt.getOrDefault(window.query().name().key(), 0L);
+                        && !isExcused(window.query(), window.end(), heard.at(), session, history)) {
+                    // A name's lives come in order, so this waits for the last, if that is a fork that may be so late.
+                    Predecessor last = predecessors.get(window.query().name().key());
+                    long dueAt = last != null && isExcused(last.query(), window.end(), last.endedAt(), session, history)
+                            ? Math.max(window.end(), last.endedAt())
+                            : window.end();
                     delays.add(new Delay(
-                            heard.at() - Math.max(window.end(), dueAt),
+                            heard.at() - dueAt,
                             window.query().id(),
                             window.query().shard(),
                             window.end(),
@@ -56,14 +61,11 @@ final class Prompt implements Promise {
         }
     }
 
-    private static boolean wasSplitOff(ResultLine.Ended ended, History history) {
-        return history.forks.stream().anyMatch(fork -> fork.has(ended.query().id()));
-    }
-
     /** Only a slow reader, or a query that has been split off, is given time to catch up after the cluster says that it is ready. */
-    private static long owedFrom(Session session, long heardAt, ResultLine.Window window, History history) {
-        return session.slow || history.forksOf(window, heardAt).findAny().isPresent()
+    private static boolean isExcused(QueryInfo query, long windowEnd, long heardAt, Session session, History history) {
+        long owedFrom = session.slow || history.forksOf(query, heardAt).findAny().isPresent()
                 ? history.calmFrom
                 : history.readyFrom;
+        return windowEnd <= Math.max(owedFrom, session.askedAt) || history.excusesDelay(query, windowEnd, heardAt);
     }
 }

@@ -17,6 +17,7 @@ final class Saved implements Promise {
         history.requests.forEach(request -> checkReplies(request, reference.log(request.stream)));
         history.reads.forEach(read -> checkRead(read, reference.log(read.stream())));
         history.streams.forEach(stream -> checkLog(history, stream, reference.log(stream)));
+        history.refusedCommits.forEach((staged, heardAt) -> checkRefusedCommit(staged, heardAt, history));
         for (History.Refusal refusal : history.refusals) {
             require(refusal.error().code() != ErrorCode.DATA_LOST, () -> "data is said to be lost: " + refusal);
             if (refusal.asked() instanceof History.Asked.Records asked
@@ -29,6 +30,17 @@ final class Saved implements Promise {
                         () -> record + " was deleted early: " + refusal);
             }
         }
+    }
+
+    /** The voters must have told of a possible loss between the replacement's beginning and the refusal. */
+    private void checkRefusedCommit(String staged, long heardAt, History history) {
+        Long begunAt = history.streamStarts.get(staged);
+        require(
+                begunAt != null
+                        && history.doubts.values().stream()
+                                .anyMatch(toldAt -> begunAt <= toldAt && toldAt <= heardAt + history.clockLeadMs),
+                () -> "rows of " + staged + " are said to be lost, but it began at " + begunAt + " and the doubts are "
+                        + history.doubts);
     }
 
     private void checkReplies(Request request, Map<Long, Logged> log) {

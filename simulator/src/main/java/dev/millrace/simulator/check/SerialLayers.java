@@ -49,6 +49,9 @@ final class SerialLayers {
     /** By the end of each window that has sessions, the first stamp of the one that began first. */
     final Map<Long, Long> sessionStarts = new HashMap<>();
 
+    /** By the same ends, how many of the input's rows those sessions have. */
+    final NavigableMap<Long, Long> sessionRows = new TreeMap<>();
+
     SerialLayers(Reference reference, Revisions revisions, long startsAt) {
         this.revisions = revisions;
         this.reference = reference;
@@ -201,6 +204,11 @@ final class SerialLayers {
                             .sum();
                     add(out, roundUp(stamp + gapMs, 200), new Tally(k, n, stamp + gapMs - start));
                     sessionStarts.merge(roundUp(stamp + gapMs, 200), start, Math::min);
+                    long rows = input.subMap(start + 1, true, stamp + 1, true).values().stream()
+                            .flatMap(List::stream)
+                            .filter(row -> row.k == k)
+                            .count();
+                    sessionRows.merge(roundUp(stamp + gapMs, 200), rows, Long::sum);
                     start = Objects.requireNonNullElse(next, stamp);
                 }
             }

@@ -29,6 +29,15 @@ import org.jspecify.annotations.Nullable;
 final class Stacked implements Promise {
     private static final int ALARM_COLUMNS = 5;
 
+    /** A window that another query reads may take this part of the heap. */
+    private static final int READ_WINDOWS_IN_HEAP = 40;
+
+    /** What such a window takes beside its rows. */
+    private static final int READ_WINDOW_BYTES = 100;
+
+    /** A session's row has 16 bytes beside it, 2 for its key, up to 3 for its count, and 7 for each of three times. */
+    private static final int MOST_SESSION_ROW_BYTES = 16 + 2 + 3 + 3 * 7;
+
     @Override
     public void check(History history, Reference reference) {
         for (History.Layered query : history.layered) {
@@ -105,7 +114,7 @@ final class Stacked implements Promise {
                 checkNoneIn(owed, Math.max(passed, wholeAfter), progress.time(), layer);
                 passed = Math.max(passed, progress.time());
             } else if (line instanceof ResultLine.Stopped stopped) {
-                require(mayStop(layer, stopped, passed, history), () -> layer.name() + ": " + stopped.message());
+                require(mayStop(layer, stopped, passed, serial, history), () -> layer.name() + ": " + stopped.message());
                 return;
             } else if (line instanceof ResultLine.Lost lost) {
                 require(lost.to() > passed, () -> layer.name() + " had passed " + lost);
@@ -169,7 +178,7 @@ final class Stacked implements Promise {
                 .orElse(Long.MAX_VALUE);
     }
 
-    private static boolean mayStop(Layer layer, ResultLine.Stopped stopped, long passed, History history) {
+    private static boolean mayStop(Layer layer, ResultLine.Stopped stopped, long passed, SerialLayers serial, History history) {
         String why = stopped.message();
         if (why.contains("were not getting through")) {
             // It must have been behind for the whole of the DROP's wait.
@@ -184,9 +193,10 @@ final class Stacked implements Promise {
                                     && Final.hadItsGrace(stopped.query().endsAt(), stop, history));
         }
         if (why.startsWith("its subquery has a window of")) {
-            return layer.kind() == Layer.Kind.SESSION
-                    && history.hasSmallHeap
-                    && history.allowances.contains(Allowance.LONG_SESSIONS);
+            long limitBytes = history.heapBytes / READ_WINDOWS_IN_HEAP;
+            return history.allowances.contains(Allowance.LONG_SESSIONS)
+                    && serial.sessionRows.tailMap(passed, false).values().stream()
+                            .anyMatch(rows -> READ_WINDOW_BYTES + rows * MOST_SESSION_ROW_BYTES > limitBytes);
         }
         return (!history.stoppedOnFullDisks.isEmpty() && why.contains("filling the disks"))
                 || history.blamesAPurge(why);

@@ -8,6 +8,6 @@ public enum Allowance {
     /** On a heap under 2 MB no query keeps its values, since one step of it may pass the limit that stops a query. */
     NO_KEPT_VALUES,
 
-    /** On a small heap a SESSION may stop, since its rows are read as one window when it ends, and may pass the limit on those. */
+    /** A SESSION may stop if the rows of the sessions that end together pass the limit on a window that is read. */
     LONG_SESSIONS
 }

@@ -4,6 +4,7 @@ import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.Fork;
+import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.records.MillraceException;
@@ -110,7 +111,8 @@ public final class History {
     /** As the ticks tell them, as are the stops. */
     public final List<Fork> forks = new ArrayList<>();
 
-    public boolean hasSmallHeap;
+    /** That of each node. */
+    public long heapBytes;
 
     /** The body of the largest request of records so far. */
     public long largestRequestBytes;
@@ -129,6 +131,12 @@ public final class History {
 
     /** By name, as the ticks tell them. */
     public final Map<String, Integer> streamIds = new HashMap<>();
+
+    /** The same for when each began, a table's replacement too. */
+    public final Map<String, Long> streamStarts = new HashMap<>();
+
+    /** The replacements of the table whose commit was refused for a possible loss, with when that was heard. */
+    public final Map<String, Long> refusedCommits = new LinkedHashMap<>();
 
     public final List<LoneFault> loneFaults = new ArrayList<>();
     public final List<StreamSpec> streams = new ArrayList<>();
@@ -193,15 +201,15 @@ public final class History {
      * Only a query in a fork may be late, since only those are named by the status. A fork begins by working the log again, so
      * it may be late until a moment after its split. A greedy one may always be.
      */
-    public boolean excusesDelay(ResultLine.Window window, long heardAt) {
-        boolean isGreedy = livesOf(window.query().name().written()).stream()
+    public boolean excusesDelay(QueryInfo query, long windowEnd, long heardAt) {
+        boolean isGreedy = livesOf(query.name().written()).stream()
                 .anyMatch(life -> life.spec().isGreedy());
-        return forksOf(window, heardAt).anyMatch(fork -> isGreedy || fork.splitAt() > window.end() - CATCH_UP_MS);
+        return forksOf(query, heardAt).anyMatch(fork -> isGreedy || fork.splitAt() > windowEnd - CATCH_UP_MS);
     }
 
-    /** Those that the window's query had been put in by then. */
-    public Stream<Fork> forksOf(ResultLine.Window window, long time) {
-        return forks.stream().filter(fork -> fork.has(window.query().id()) && fork.splitAt() <= time);
+    /** Those that the query had been put in by then. */
+    public Stream<Fork> forksOf(QueryInfo query, long time) {
+        return forks.stream().filter(fork -> fork.has(query.id()) && fork.splitAt() <= time);
     }
 
     /** Whether a reader's error names an input that was really purged. */

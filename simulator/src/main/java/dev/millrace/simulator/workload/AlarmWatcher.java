@@ -82,6 +82,7 @@ final class AlarmWatcher {
             } else if (change instanceof Change.StreamCreated created) {
                 history.streamIds.put(
                         created.stream().name().written(), created.stream().id());
+                history.streamStarts.put(created.stream().name().written(), tick.time());
             }
         }
         lastTickTime = tick.time();

@@ -2,6 +2,7 @@ package dev.millrace.simulator.workload;
 
 import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.records.ErrorCode;
+import dev.millrace.records.Limits;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.simulator.fleet.Dice;
 import dev.millrace.simulator.fleet.Fleet;
@@ -12,11 +13,14 @@ import dev.millrace.simulator.history.QuerySpec;
 import dev.millrace.simulator.history.StreamSpec;
 import dev.millrace.simulator.history.TableWrite;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +31,10 @@ final class Definer {
     private final Dice dice;
     private final History history;
     private final Set<String> busyNames = new HashSet<>();
+
+    /** By producer, the numbers that it has used. */
+    private final Map<String, NavigableSet<Long>> numbers = new HashMap<>();
+
     private int statements;
 
     Definer(Fleet fleet, History history) {
@@ -91,7 +99,9 @@ final class Definer {
     /** With {@code mayBeGone}, a refusal for a past that is gone counts as a reply with no results. */
     private void defineAll(String name, String sql, boolean mayBeGone, Consumer<List<StatementResult>> then) {
         busyNames.add(name);
-        send(sql, new ProducerNumber("sql-" + name, statements++), mayBeGone, new ArrayList<>(), reply -> {
+        ProducerNumber number = new ProducerNumber("sql-" + name, statements++);
+        numbers.computeIfAbsent(number.producerId(), id -> new TreeSet<>()).add(number.sequence());
+        send(sql, number, mayBeGone, new ArrayList<>(), reply -> {
             busyNames.remove(name);
             fleet.note(sql + " gave " + reply);
             then.accept(reply);
@@ -122,8 +132,7 @@ final class Definer {
         fleet.call("sql", host, node -> node.sql(sql, number), onReply, error -> {
             if (mayBeGone && error != null && error.code() == ErrorCode.PAST_RETENTION) {
                 onReply.accept(List.of());
-            } else if (error == null || error.code() != ErrorCode.SEQUENCE_TOO_OLD || replies.isEmpty()) {
-                // A slow copy of a request that has been answered may find its number forgotten.
+            } else if (error == null || error.code() != ErrorCode.SEQUENCE_TOO_OLD || !mayBeForgotten(number)) {
                 history.noteFailure(
                         host.address(),
                         new History.Asked.Sql(sql, number != null),
@@ -131,5 +140,12 @@ final class Definer {
                         fleet.world().wallMs());
             }
         });
+    }
+
+    /** A slow copy may come when so many higher numbers have been used that its own is rightly too old to check. */
+    private boolean mayBeForgotten(@Nullable ProducerNumber number) {
+        return number != null
+                && Objects.requireNonNull(numbers.get(number.producerId())).tailSet(number.sequence(), false).size()
+                        >= Limits.REMEMBERED_SEQUENCES;
     }
 }

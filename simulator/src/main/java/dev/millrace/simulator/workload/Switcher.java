@@ -15,7 +15,9 @@ import dev.millrace.simulator.history.History;
 import dev.millrace.simulator.history.Row;
 import dev.millrace.simulator.history.TableWrite;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -33,6 +35,9 @@ final class Switcher {
     private final OrderedRows rows = new OrderedRows();
     /** Each keeps a table until the next cut, so too many are rightly refused. */
     private int replacementsLeft;
+
+    /** By number, the replacement that a request is for. */
+    private final Map<Long, String> stagedByNumber = new HashMap<>();
 
     private int answered;
     private int addedColumns;
@@ -95,6 +100,7 @@ final class Switcher {
 
     /** Sends the replacement more rows, or ends it, or leaves it for the next one to give up. */
     private void stage(String staged, OrderedRows gathered) {
+        stagedByNumber.put((long) answered, staged);
         if (dice.chance(gathered.isEmpty() ? 0.9 : 0.4)) {
             StringBuilder json = new StringBuilder();
             for (int count = dice.between(1, Row.KEYS); count > 0; count--) {
@@ -109,6 +115,7 @@ final class Switcher {
         } else if (dice.chance(0.5)) {
             sql("ALTER TABLE t ROLLBACK REPLACE '" + staged + "'", result -> busy = false);
         } else {
+            stagedByNumber.remove((long) answered);
             busy = false;
         }
     }
@@ -173,6 +180,7 @@ final class Switcher {
 
     /** Once the cluster cannot rule out a loss, every try at the commit is refused, and the table stays as it was. */
     private void giveUp(ProducerNumber number) {
+        history.refusedCommits.putIfAbsent(Objects.requireNonNull(stagedByNumber.get(number.sequence())), fleet.world().wallMs());
         if (answered == number.sequence()) {
             answered++;
             fleet.note("a replacement was refused after a possible loss");
@@ -184,6 +192,6 @@ final class Switcher {
     private boolean cameTooLate(ProducerNumber number, ErrorCode code) {
         long since = answered - number.sequence();
         return (code == ErrorCode.SEQUENCE_TOO_OLD && since >= Limits.REMEMBERED_SEQUENCES)
-                || (code == ErrorCode.UNKNOWN_STREAM && reshapes && since > 0);
+                || (code == ErrorCode.UNKNOWN_STREAM && stagedByNumber.containsKey(number.sequence()) && since > 0);
     }
 }

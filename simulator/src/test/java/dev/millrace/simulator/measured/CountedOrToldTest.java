@@ -97,6 +97,19 @@ final class CountedOrToldTest {
         assertThat(shardEvents.counts().get(ShardEvents.Kind.SLICES)).isPositive();
     }
 
+    /** Twelve cores allow eight forks, which leaves two for slices once each of the six queries has its own. */
+    @Test
+    void whileWindowsAreSplitByKeyOnNodesOfOneCore() {
+        tracers = stream -> Tracer.allOn(stream).stream()
+                .filter(tracer -> tracer.name().matches("(tumble|rare|replaced)_.*"))
+                .toList();
+        start(1, dice -> Shape.ofNodes(12).withShardBudget(1));
+        world.runFor(30_000);
+        finish(() -> true);
+
+        assertThat(shardEvents.counts().get(ShardEvents.Kind.SLICES)).isPositive();
+    }
+
     @Test
     void whileANodeIsAwayForLongerThanAHold() {
         start(2, dice -> Shape.ofNodes(3));
