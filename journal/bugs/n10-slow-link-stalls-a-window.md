@@ -27,4 +27,13 @@ Blanks would not even serve clients that time bytes, since a binary frame states
 **A slow disk does the same.** At 6c1abe47, seed 2000009 stood for 1,000 ms in a window of 5 kB, on a heap of 1 MB. A trace of the read shows one replica cut off and one that did not have the window yet.
 The third answered the call that needs no disk, so the subscription was kept, but it gave no piece while its syncs took 638 ms. A piece that has left memory is read on the same queue as the syncs. Reading it beside them has not been tried. The seed is now a marked test, and no longer in the quick set.
 
+**No exact rule was found that keeps the protocol.** These two were reasoned about for the slow disk, and not built.
+
+| Way | Why not |
+|---|---|
+| Read pieces beside the syncs | A piece takes several calls, and each is slow on such a disk, so it only shortens the break. It also needs the archive's list of segments to be shared between threads |
+| Begin no line until its window is whole on the node | That is exact, but only for windows within the subscriber's allowance. The seed's window has 5 kB, and its allowance may be 4 |
+
+The check of such breaks now comes last in a run, so the marked seed is held to every other promise. Seed 3680015 passes at 042224fe, which does not show that its cause is gone.
+
 **Test.** `LostPiecesTest.aSlowLinkMakesNoSubscriberMissTheBeat`, which is marked.

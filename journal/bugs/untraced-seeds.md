@@ -51,3 +51,9 @@ Seed 771214 failed `RefusedNotDropped` at a05c6e16. A slow copy of a statement t
 
 At d99250be, seed 6700007 fails `Stacked`: a reader stopped, since its subquery had a window of 80 KiB against a limit of 63. The stop says why, and the check allows none of that kind. It was a `SESSION` over a union of two slides, whose keys never paused for its gap until the producers stopped. A session keeps its rows and gives them all as it ends, and 28 s of them passed the limit on a window that is read, a fortieth of a 2.5 MB heap.
 That limit is documented, but the manual did not say that sessions count against it. It does now, and the allowance `LONG_SESSIONS` lets that stop pass on a small heap, as that course then does. To keep a session's aggregates in place of its rows would end the limit, and was not tried. The run of 6700001 to 6700016 was ended before it had finished.
+
+## The engine's fixed limits
+
+At 042224fe, `RandomisedEngineTest.withLimitsThatStopQueries` fails on seeds 12, 21 and 29 of the first 60. Each is a `CUMULATE` that stops at another window than the reference's, under the fixed limits of release 0.1.0.
+The engine counts pairs of a group and a slide from its panes, and for a `CUMULATE` that count differs either way, as 21 for 24 and 31 for 29. The groups agree, and with no limits all three seeds give the reference's values.
+Those limits hold only in a replay of 0.1.0's log, and that release has no `CUMULATE`. So it is the test's mistake. It now draws a `HOP` in its place under those limits, and the first 100 seeds pass.

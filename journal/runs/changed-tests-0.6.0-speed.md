@@ -4,6 +4,8 @@ This is an independent reading by a model, which wrote none of these changes and
 
 ## Eased further than their causes need
 
+Each of these has since been [mended](#what-was-mended).
+
 | Check | Change | Verdict | What would be as strict |
 |---|---|---|---|
 | The promise checker's own pauses | They are taken off a request's wait, in two checks of promise 9 | **Looser, and only partly justified.** A pause before the request is written is not the cluster's delay. But every pause until its acceptance or reply is taken off, so one during a node's stall can make a punctual row count as sent late. The cause was a guess, since that run's history was not kept | Record when the request was written, and time it from then |
@@ -77,10 +79,30 @@ To file each result under its due time would mend it.
 
 ## Changed after this review
 
-These have had no second reader.
+A second model, which wrote none of these three, read them.
 
-| Test | Change | Why |
+| Test | Change | Verdict | Now |
+|---|---|---|---|
+| `ExpiredLivesTest` | The steps of 1,000, 1,000 and 500 may come in any order | **Looser**, for a cause that was guessed. The list is dropped over five ticks, and the log's cut fell after the third, so only 1,500 were due at first. But any short step passed, whatever was due | Each step must take all that are due by the cut, up to 1,000 |
+| `RestoredSinksTest` | The list has 40,000 queries and not 10,000, and the standby's longest round must be under 2 s and not 5 | Stricter in both. The case with no sink meets the new bound | Unchanged |
+| `NodeMessageFuzzTest` | It leaves out a record that holds itself with no sealed type between | **A little looser.** The rule also left out whatever reaches such a record through one case of a sealed type. That has a codec, since cases are derived at first use, so a real message could have dropped out unseen | The old rule is back, and one record that is never sent is left out by name |
+
+## What was mended
+
+The same second model made these changes.
+
+| Check | Now | How it was tried |
 |---|---|---|
-| `ExpiredLivesTest` | The steps of 1,000, 1,000 and 500 may come in any order | They came as 1,000, 500 and 1,000, probably since the new pace of instalments drops the queries in two ticks |
-| `RestoredSinksTest` | The list has 40,000 queries and not 10,000, and the standby's longest round must be under 2 s and not 5 | The shorter list now ends so soon that it hid N33 |
-| `NodeMessageFuzzTest` | It leaves out a record that holds itself with no sealed type between | No codec can cover one. A new record that is never sent holds statements, which do |
+| The promise checker's own pauses | Each attempt records when its last piece was written, and only pauses before then are taken off. They count only as far as they exceed the rest of that time, since a stalled node can put the writing off in a TLS handshake | Six forged histories, and a run of three secure nodes |
+| `our_delays_mark_every_layer` | A node whose reply was lost serves the stream, if a repeat shows that it took the request. A node that is gone ceases to serve only once a request is on time elsewhere, by the median of its stamps | Forged histories, and the same run. If two nodes had the request, the client cannot tell which took it, and neither is held to it |
+| `--time measured` | A result is filed under its due time. It is the storm's if that or its window's end is, and the storm's seconds run on until its last results were due | `DueTimesTest`. The worst seconds that were taken before this may read too low |
+| `Switcher` | `Saved` demands that the voters told of a possible loss between the `BEGIN` and the refusal. `UNKNOWN_STREAM` passes only for a replacement's own requests | Seeds from 7000000 on |
+| `Definer` | `SEQUENCE_TOO_OLD` passes only after 64 higher numbers of the same producer | Seed 771214 passes with it at a05c6e16, where it had failed |
+| `Prompt` | A name's next query waits for the last only if that one's own window of the same end would be excused. So a fork's wait counts in full once the subscribers have caught up | Seed 7000024 passes with it at 6b10d3db |
+| `LONG_SESSIONS` | The reference must have sessions that end together after the last line, whose rows pass the limit at 42 bytes each | Seed 6700007 passes with it at d99250be. It has 2,005 such rows, which took 41 bytes each |
+| `CountedOrToldTest` | A further test demands slices on twelve nodes of one core | It passed with each of the three seeds that were tried, and keeps the first |
+| Seed 2000009 | The check that shows N10 comes after all others, so the marked test holds the seed to the rest. Seed 2000010 stands in for it in the quick set | [N10](../bugs/n10-slow-link-stalls-a-window.md) is still open |
+
+**The change that ended the splits** was 19fa034c, by bisection. It adds a step to requests of statements, and does not touch splitting, so it was not meant, and it only moved the run's course.
+Three one-core nodes may have two forks for work, and the test's eight queries want more. So a slice came only if it was asked for before the others had taken those.
+Six queries on those three nodes gave no slice either. Twelve nodes leave two forks to spare, whatever the order.

@@ -113,7 +113,9 @@ final class RandomRun {
             changes.add(new Change(endOfTime, victim, true));
         } else {
             // Release 0.1.0 had no CUMULATE, so its fixed limits never meet one.
-            String text = limits.equals(WindowLimits.DEFAULT) ? selects.get() : selects.get().replace("CUMULATE(", "HOP(");
+            String text = limits.equals(WindowLimits.DEFAULT)
+                    ? selects.get()
+                    : selects.get().replace("CUMULATE(", "HOP(");
             RegisteredQuery query = pickStream().query(queries.size(), endOfTime, PARTITIONS, text);
             queries.add(new NaiveQuery(query, text, limits));
             changes.add(new Change(endOfTime, queries.get(queries.size() - 1), false));

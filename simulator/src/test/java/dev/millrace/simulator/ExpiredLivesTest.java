@@ -83,14 +83,18 @@ class ExpiredLivesTest {
             assertThat(scene.world.runUntil(() -> view.catalog().queries().size() != 1 + before.size(), 30_000))
                     .isTrue();
             left = endsOfDropped(view);
-            // The list was dropped over several ticks, so a cut may fall among them. One may also come while a step is on its way.
+            // The list was dropped over several ticks, so a cut may fall among them. One may also come while a step is
+            // on its way.
             assertThat((long) before.size() - left.size())
                     .isIn(stepAt(cutBefore, before), stepAt(view.cut().time(), before));
         }
     }
 
     private static long stepAt(long cutTime, List<Long> ends) {
-        return ends.stream().filter(end -> end + RETENTION_MS <= cutTime).limit(1_000).count();
+        return ends.stream()
+                .filter(end -> end + RETENTION_MS <= cutTime)
+                .limit(1_000)
+                .count();
     }
 
     private static List<Long> endsOfDropped(ClusterView view) {

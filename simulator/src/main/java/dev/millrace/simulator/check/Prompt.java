@@ -63,9 +63,10 @@ final class Prompt implements Promise {
 
     /** Only a slow reader, or a query that has been split off, is given time to catch up after the cluster says that it is ready. */
     private static boolean isExcused(QueryInfo query, long windowEnd, long heardAt, Session session, History history) {
-        long owedFrom = session.slow || history.forksOf(query, heardAt).findAny().isPresent()
-                ? history.calmFrom
-                : history.readyFrom;
+        long owedFrom =
+                session.slow || history.forksOf(query, heardAt).findAny().isPresent()
+                        ? history.calmFrom
+                        : history.readyFrom;
         return windowEnd <= Math.max(owedFrom, session.askedAt) || history.excusesDelay(query, windowEnd, heardAt);
     }
 }

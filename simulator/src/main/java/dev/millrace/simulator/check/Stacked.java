@@ -114,7 +114,9 @@ final class Stacked implements Promise {
                 checkNoneIn(owed, Math.max(passed, wholeAfter), progress.time(), layer);
                 passed = Math.max(passed, progress.time());
             } else if (line instanceof ResultLine.Stopped stopped) {
-                require(mayStop(layer, stopped, passed, serial, history), () -> layer.name() + ": " + stopped.message());
+                require(
+                        mayStop(layer, stopped, passed, serial, history),
+                        () -> layer.name() + ": " + stopped.message());
                 return;
             } else if (line instanceof ResultLine.Lost lost) {
                 require(lost.to() > passed, () -> layer.name() + " had passed " + lost);
@@ -178,7 +180,8 @@ final class Stacked implements Promise {
                 .orElse(Long.MAX_VALUE);
     }
 
-    private static boolean mayStop(Layer layer, ResultLine.Stopped stopped, long passed, SerialLayers serial, History history) {
+    private static boolean mayStop(
+            Layer layer, ResultLine.Stopped stopped, long passed, SerialLayers serial, History history) {
         String why = stopped.message();
         if (why.contains("were not getting through")) {
             // It must have been behind for the whole of the DROP's wait.

@@ -145,7 +145,9 @@ final class Definer {
     /** A slow copy may come when so many higher numbers have been used that its own is rightly too old to check. */
     private boolean mayBeForgotten(@Nullable ProducerNumber number) {
         return number != null
-                && Objects.requireNonNull(numbers.get(number.producerId())).tailSet(number.sequence(), false).size()
+                && Objects.requireNonNull(numbers.get(number.producerId()))
+                                .tailSet(number.sequence(), false)
+                                .size()
                         >= Limits.REMEMBERED_SEQUENCES;
     }
 }

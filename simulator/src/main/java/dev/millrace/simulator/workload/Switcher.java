@@ -180,7 +180,9 @@ final class Switcher {
 
     /** Once the cluster cannot rule out a loss, every try at the commit is refused, and the table stays as it was. */
     private void giveUp(ProducerNumber number) {
-        history.refusedCommits.putIfAbsent(Objects.requireNonNull(stagedByNumber.get(number.sequence())), fleet.world().wallMs());
+        history.refusedCommits.putIfAbsent(
+                Objects.requireNonNull(stagedByNumber.get(number.sequence())),
+                fleet.world().wallMs());
         if (answered == number.sequence()) {
             answered++;
             fleet.note("a replacement was refused after a possible loss");

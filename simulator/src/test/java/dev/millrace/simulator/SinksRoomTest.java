@@ -1,0 +1,40 @@
+package dev.millrace.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.cluster.runtime.MemoryAccount;
+import dev.millrace.cluster.runtime.MemoryUse;
+import dev.millrace.simulator.fleet.Shape;
+import dev.millrace.testkit.KnownBug;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A sink of many keeps something for each alarm that it follows. */
+class SinksRoomTest {
+    private static final int MOST_SINKS = 32;
+
+    private final Scene scene = new Scene(Shape.ofNodes(1).withHeap(16 << 20), "SELECT id FROM s");
+
+    @KnownBug(value = "K61", shows = "the catalog's bytes")
+    @Test
+    void sinksOfManyAlarmsAreRefusedOrKeepToTheShare() {
+        scene.sql(
+                0,
+                IntStream.range(0, 400)
+                        .mapToObj(n -> "CREATE ALARM a" + n + " ON s RAISE WHEN id > " + n)
+                        .collect(Collectors.joining(";")));
+
+        for (int sink = 0; sink < MOST_SINKS; sink++) {
+            String create = "CREATE SINK out" + sink
+                    + " FROM ALARMS LIKE '%' WITH (connector = 'http', url = 'http://127.0.0.1/', format = 'json')";
+            CompletableFuture<?> reply = scene.node(0).sql(create, null);
+            assertThat(scene.world.runUntil(reply::isDone, 10_000)).isTrue();
+        }
+        scene.world.runFor(5_000);
+
+        MemoryAccount.Share catalog = scene.machine(0).memory().share(MemoryUse.CATALOG);
+        assertThat(catalog.usedBytes()).as("the catalog's bytes").isLessThanOrEqualTo(catalog.limitBytes());
+    }
+}
