@@ -22,7 +22,10 @@ Nearly all requests skip the trial. Their stamps span under a second, or they wo
 A replay that is held back leaves the watermark standing for over a second, and `BacklogPace` then used its allowance for a wait in place of its bound on a second. That allowance divides the state by the rows of one delay, which in a replay are many.
 It now takes the lesser of the two.
 
-**What is left.** A trial has no tables, so a query with a join is judged by the most that it could take. A pipe and the connectors do not halve their requests: they stop with the error, and lose nothing that they have acknowledged.
-Theirs are at most 4 MiB. The entry node judges by its own heap, so nodes should have equal ones.
+**A mistake.** The first trial had no tables, and judged a query with a join by the most that it could take. A model that reviewed it had 180,000 rows refused for a sum with one group an hour, which 0.5.0 answers.
+The trial now joins the node's own copies, however far they have come.
+
+**What is left.** The connectors do not halve their requests. They stop with the error, and lose nothing that they have acknowledged. Theirs are at most 4 MiB, which a plain `INCREASE` has room for on a heap of 512 MiB.
+The entry node judges by its own heap, so nodes should have equal ones.
 
 **Tests.** `LargeHistoryTest`, and `LargeHistoryIngestTest` on a real node.

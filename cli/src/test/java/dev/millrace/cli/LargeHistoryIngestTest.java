@@ -5,14 +5,17 @@ import static dev.millrace.cli.CommandsTest.succeed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.server.runtime.FreePorts;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(300)
 class LargeHistoryIngestTest {
@@ -20,8 +23,10 @@ class LargeHistoryIngestTest {
     private static final int METERS = 10_000;
     private static final int SECONDS = 40;
 
-    @Test
-    void aPartThatAnIncreaseHasNoRoomForIsSentInPieces(@TempDir Path dir) throws IOException, InterruptedException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPartThatAnIncreaseHasNoRoomForIsSentInPieces(boolean isPiped, @TempDir Path dir)
+            throws IOException, InterruptedException {
         int port = FreePorts.inARow(2);
         String url = "--url=http://127.0.0.1:" + port;
         List<String> start = List.of("cluster", "start", "--dir=" + dir, "--nodes=1", "--port=" + port);
@@ -42,7 +47,8 @@ class LargeHistoryIngestTest {
                             + " SELECT meter, INCREASE(kwh) AS kwh FROM TUMBLE(s, ts, INTERVAL '10' SECOND)"
                             + " GROUP BY window_end, meter HAVING meter = 7");
 
-            assertThat(succeed("ingest", url, "s", file.toString())).startsWith("Accepted 400000 records");
+            assertThat(isPiped ? pipe(file, url) : succeed("ingest", url, "s", file.toString()))
+                    .startsWith("Accepted 400000 records");
 
             assertThat(succeed("tail", url, "used", "--from-start", "--json", "-n3")
                             .lines()
@@ -51,6 +57,16 @@ class LargeHistoryIngestTest {
                     .allMatch(window -> window.contains("{\"meter\":7,\"kwh\":30}"));
         } finally {
             run("cluster", "stop", "--dir=" + dir);
+        }
+    }
+
+    private static String pipe(Path file, String url) throws IOException {
+        InputStream keyboard = System.in;
+        System.setIn(new ByteArrayInputStream(Files.readAllBytes(file)));
+        try {
+            return succeed("ingest", url, "s");
+        } finally {
+            System.setIn(keyboard);
         }
     }
 

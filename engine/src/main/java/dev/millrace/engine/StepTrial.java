@@ -1,7 +1,7 @@
 package dev.millrace.engine;
 
 import dev.millrace.engine.sharing.FoldShape;
-import dev.millrace.engine.table.Joins;
+import dev.millrace.engine.table.Tables;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.EncodedRows;
@@ -18,24 +18,24 @@ import java.util.Map;
  * @param partialBytes what a fold may make of them
  * @param stateBytes what they may add to its windows
  */
-public record StepTrial(LoggedRows rows, Map<Edition, Long> editions, long partialBytes, long stateBytes) {
+public record StepTrial(
+        LoggedRows rows, Tables tables, Map<Edition, Long> editions, long partialBytes, long stateBytes) {
     /** The most that a plan can make of each row, which is a group in a pane of its own. */
-    public record Appetite(long rowBytes, long textColumns, boolean joins) {
+    public record Appetite(long rowBytes, long textColumns) {
         /** With its place among the others. */
         private static final int PANE_BYTES = 512;
 
         /** A query that can be split by key is never stopped for one step. */
         public static Appetite of(QueryPlan plan) {
             if (Engine.splitsByKey(plan)) {
-                return new Appetite(0, 0, false);
+                return new Appetite(0, 0);
             }
             FoldShape shape = FoldShape.inGraph(plan.source());
             return new Appetite(
                     shape.groupBytes() + PANE_BYTES,
                     shape.expressions().stream()
                             .filter(expr -> expr.type() == ColumnType.VARCHAR)
-                            .count(),
-                    !Joins.tablesOf(plan).isEmpty());
+                            .count());
         }
 
         public long mostBytes(EncodedRows rows) {
@@ -43,7 +43,7 @@ public record StepTrial(LoggedRows rows, Map<Edition, Long> editions, long parti
         }
     }
 
-    /** Whether each query would have room in a fork of its own. None of them joins a table. */
+    /** Whether each query would have room in a fork of its own. */
     public boolean fitsEach(List<RegisteredQuery> queries) {
         int half = queries.size() / 2;
         return fitTogether(queries)
@@ -84,7 +84,7 @@ public record StepTrial(LoggedRows rows, Map<Edition, Long> editions, long parti
         queries.forEach(graph::add);
         graph.limitTo(new FoldLimits(partialBytes, false, 0, FoldLimits.UNTIMED, () -> false));
         MegaGraph.Fold fold = graph.open(lane, epochEnd);
-        graph.fold(rows, List.of(fold));
+        graph.fold(rows, tables, List.of(fold));
         return fold.overflow() == null ? fold.finish() : List.of();
     }
 }

@@ -19,7 +19,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -160,8 +159,9 @@ public final class IngestCommand extends ClientCommand {
     }
 
     private void sendPipe(MillraceClient client, Schema schema, Delivery delivery) throws IOException {
-        try (Pipe pipe = new Pipe(client, delivery, file, schema, input)) {
-            sendAll(pipe, pipe::send, () -> false);
+        Pieces pieces = new Pieces(schema);
+        try (Pipe pipe = new Pipe(client, delivery, pieces, file, schema, input)) {
+            sendAll(pipe, pipe::send, pieces);
         }
         report(0, delivery.late());
         delivery.checkNoneWasLate();
@@ -186,8 +186,9 @@ public final class IngestCommand extends ClientCommand {
     }
 
     private void sendFile(Path path, Parts<EncodedRows> records, Schema schema, Delivery delivery) throws IOException {
-        Upload upload = new Upload(delivery, new FileSource(delivery, path, producerId), schema, restarts);
-        sendAll(records, upload::send, upload::isInMidPart);
+        Pieces pieces = new Pieces(schema);
+        Upload upload = new Upload(delivery, new FileSource(delivery, path, producerId), pieces, schema, restarts);
+        sendAll(records, upload::send, pieces);
         upload.checkComplete();
         report(upload.sentBefore(), delivery.late());
         // A command that fails is run again, and must then find that the file is in.
@@ -204,13 +205,12 @@ public final class IngestCommand extends ClientCommand {
         }
     }
 
-    private void sendAll(
-            Parts<EncodedRows> records, Consumer<RecordFile.Part<EncodedRows>> send, BooleanSupplier isInMidPart)
+    private void sendAll(Parts<EncodedRows> records, Consumer<RecordFile.Part<EncodedRows>> send, Pieces pieces)
             throws IOException {
         try {
             sendParts(records, send);
         } catch (MillraceException error) {
-            boolean inDoubt = error.code() == ErrorCode.OUTCOME_UNKNOWN || isInMidPart.getAsBoolean();
+            boolean inDoubt = error.code() == ErrorCode.OUTCOME_UNKNOWN || pieces.isInMidPart();
             throw new MillraceException(
                     error.code(), error.getMessage() + " (" + howFar(inDoubt, records.place()) + ")");
         }

@@ -19,14 +19,16 @@ final class Pipe implements Parts<EncodedRows> {
     private final MillraceClient client;
     private final Delivery delivery;
     private final InputFlags flags;
+    private final Pieces pieces;
     private final RecordFile<EncodedRows> records;
     private Schema schema;
 
-    Pipe(MillraceClient client, Delivery delivery, @Nullable Path path, Schema schema, InputFlags flags)
+    Pipe(MillraceClient client, Delivery delivery, Pieces pieces, @Nullable Path path, Schema schema, InputFlags flags)
             throws IOException {
         this.client = client;
         this.delivery = delivery;
         this.flags = flags;
+        this.pieces = pieces;
         this.schema = schema;
         records = new RecordFile<>(path, schema, flags, rows -> rows);
     }
@@ -45,9 +47,13 @@ final class Pipe implements Parts<EncodedRows> {
 
     void send(RecordFile.Part<EncodedRows> part) {
         try {
-            delivery.send(part.content(), null);
+            pieces.send(part.content(), (first, rest) -> {
+                delivery.send(first, null);
+                return rest.after(first);
+            });
         } catch (MillraceException error) {
-            if (error.code() != ErrorCode.COLUMNS_CHANGED) {
+            // Only a whole part can be read again.
+            if (error.code() != ErrorCode.COLUMNS_CHANGED || pieces.isInMidPart()) {
                 throw error;
             }
             send(readByNewColumns(error));

@@ -2,14 +2,12 @@ package dev.millrace.cli.client;
 
 import dev.millrace.cli.CommandFailure;
 import dev.millrace.cli.input.RecordFile;
-import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.Condition;
 import dev.millrace.records.EncodedRows;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Schema;
 import dev.millrace.records.encoding.RowsDigest;
-import dev.millrace.records.encoding.RowsReader;
 import java.security.SecureRandom;
 
 /**
@@ -19,6 +17,7 @@ import java.security.SecureRandom;
 final class Upload {
     private final Delivery delivery;
     private final FileSource file;
+    private final Pieces pieces;
     private final long command = new SecureRandom().nextLong();
     private boolean restarts;
     private String source = "";
@@ -30,17 +29,11 @@ final class Upload {
 
     private long sentBefore;
 
-    /** A query on measured time may have room for only so much history in one request. */
-    private final boolean isHistory;
-
-    private int requestRows = Integer.MAX_VALUE;
-    private boolean isInMidPart;
-
-    Upload(Delivery delivery, FileSource file, Schema schema, boolean restarts) {
+    Upload(Delivery delivery, FileSource file, Pieces pieces, Schema schema, boolean restarts) {
         this.delivery = delivery;
         this.file = file;
         this.restarts = restarts;
-        isHistory = schema.watermark() != null;
+        this.pieces = pieces;
         rowsRead = new RowsDigest(schema.types());
     }
 
@@ -50,24 +43,9 @@ final class Upload {
             source = file.find(part, restarts);
             noteStored(delivery.position(source));
         }
-        EncodedRows rest = passOverTaken(part.content());
-        while (rest.rowCount() > 0) {
-            EncodedRows first = RowsReader.firstChunks(rest.bytes(), requestRows);
-            try {
-                rest = tryToSend(first) ? rest.after(first) : passOverNewlyTaken(rest);
-                isInMidPart = rest.rowCount() > 0 && rest.rowCount() < part.rowCount();
-            } catch (MillraceException error) {
-                requestRows = first.rowCount() / 2;
-                if (!isHistory || error.code() != ErrorCode.LIMIT_EXCEEDED || requestRows <= ColumnBatch.MAX_ROWS) {
-                    throw error;
-                }
-            }
-        }
-    }
-
-    /** Whether some rows of the last part were taken, but not all. */
-    boolean isInMidPart() {
-        return isInMidPart;
+        pieces.send(
+                passOverTaken(part.content()),
+                (first, rest) -> tryToSend(first) ? rest.after(first) : passOverNewlyTaken(rest));
     }
 
     /** To be called at the file's end. */

@@ -29,8 +29,8 @@ final class LargeHistoryTest {
         INCREASE("QUERY q AS SELECT meter, INCREASE(kwh) AS x" + WINDOWS + BY_METER + " HAVING meter = 0"),
         RANKED("QUERY q AS SELECT meter, MAX(kwh) AS x" + WINDOWS + BY_METER + RANKING),
         DISTINCT("QUERY q AS SELECT COUNT(DISTINCT kwh) AS x" + WINDOWS + "GROUP BY window_end"),
-        JOINED("QUERY q AS SELECT s.meter, MAX(kwh) AS x" + WINDOWS + "LEFT JOIN sites ON s.meter = sites.id"
-                + " WHERE site IS NULL GROUP BY window_end, s.meter" + RANKING),
+        JOINED("QUERY q AS SELECT s.meter, MAX(kwh) AS x" + WINDOWS + "JOIN sites ON s.meter % 2 = sites.id"
+                + " GROUP BY window_end, s.meter" + RANKING),
         ALARM("ALARM q ON TUMBLE(s, ts, INTERVAL '1' SECOND) PER meter RAISE WHEN MAX(kwh) < 0");
 
         final String definition;
@@ -77,9 +77,9 @@ final class LargeHistoryTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"INCREASE, WHERE meter = 0", "RANKED, WHERE meter < 10"})
+    @CsvSource({"INCREASE, WHERE meter = 0", "RANKED, WHERE meter < 10", "JOINED, WHERE meter < site"})
     void oneThatCostsTheQueryLittleIsTaken(Kind kind, String filter) {
-        begin(kind.definition.replace(BY_METER, filter + BY_METER), 1000);
+        begin(kind.definition.replace(" GROUP BY", " " + filter + " GROUP BY"), 1000);
 
         sendRest();
         desk.world.runFor(10_000);
@@ -139,6 +139,7 @@ final class LargeHistoryTest {
                 "CREATE STREAM s (ts TIMESTAMP, meter BIGINT, kwh DOUBLE, WATERMARK FOR ts AS ts - INTERVAL '2' SECOND);"
                         + "CREATE TABLE sites (id BIGINT PRIMARY KEY, site BIGINT);"
                         + "CREATE " + definition);
+        desk.sql("INSERT INTO sites VALUES (0, 10), (1, 11)");
         meters = meterCount;
         firstStamp = (desk.now() - 9 * 86_400_000L) / 1000 * 1000;
     }

@@ -64,6 +64,7 @@ public final class TableHost implements Ticks.Listener, TableSource {
         held = memory.newHolding();
         readers = new TableReaders(ticks);
         log.findKeysIn(this::addsNoKey);
+        log.tryJoinsOn(this::allHeld);
         context = new TableReplica.Context(
                 environment, ticks, log.history(), log.batches(), messenger, replicas::get, () -> {
                     measure();
@@ -219,6 +220,14 @@ public final class TableHost implements Ticks.Listener, TableSource {
         StreamInfo stream = view.catalog().stream(table);
         TableReplica replica = stream == null ? null : replicas.get(stream.id());
         return replica == null ? null : replica.table();
+    }
+
+    private Tables allHeld() {
+        Map<String, Table> byName = new HashMap<>();
+        // Of two with one name, the later has the higher id.
+        replicas.forEach(
+                (id, replica) -> byName.put(view.catalog().stream(id).name().key(), replica.table()));
+        return new Tables(byName);
     }
 
     private boolean addsNoKey(int tableId, Bytes rows) {

@@ -11,6 +11,7 @@ import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.engine.table.TableSizes;
+import dev.millrace.engine.table.Tables;
 import dev.millrace.engine.time.StampSummary;
 import dev.millrace.engine.time.Stamps;
 import dev.millrace.engine.time.rules.Level8;
@@ -32,6 +33,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The door of the log. It parses a request and passes it on, unless the log can take nothing. */
@@ -104,6 +106,10 @@ final class Intake {
 
     long requestsRefused() {
         return requestsRefused;
+    }
+
+    void tryJoinsOn(Supplier<Tables> tables) {
+        stepRoom.tryJoinsOn(tables);
     }
 
     void findKeysIn(TableKeys tables) {

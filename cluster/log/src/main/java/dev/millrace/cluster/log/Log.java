@@ -17,6 +17,7 @@ import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Tick;
+import dev.millrace.engine.table.Tables;
 import dev.millrace.records.Ack;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
@@ -27,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A node's part in the replicated log. Every method is called on the loop. */
@@ -100,6 +102,11 @@ public final class Log {
         return numbered
                 ? new MillraceException(ErrorCode.UNAVAILABLE, what + "; send them again with the same Producer-Seq")
                 : new MillraceException(ErrorCode.OUTCOME_UNKNOWN, what + "; a Producer-Id would make a retry safe");
+    }
+
+    /** Gives this node's tables, however far they have come, for {@link StepRoom}. */
+    public void tryJoinsOn(Supplier<Tables> tables) {
+        intake.tryJoinsOn(tables);
     }
 
     public void findKeysIn(TableKeys tables) {

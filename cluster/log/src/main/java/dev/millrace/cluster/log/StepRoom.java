@@ -12,6 +12,7 @@ import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.engine.LoggedRows;
 import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.StepTrial;
+import dev.millrace.engine.table.Tables;
 import dev.millrace.engine.time.StampSummary;
 import dev.millrace.records.EncodedRows;
 import dev.millrace.records.ErrorCode;
@@ -20,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +34,7 @@ final class StepRoom {
     private static final long HISTORY_MS = 1000;
 
     /** A request that would fit if each row made a group of hundreds of aggregates, and several copies of its texts, needs no closer look. */
-    private static final StepTrial.Appetite GREEDIEST = new StepTrial.Appetite(8192, 8, false);
+    private static final StepTrial.Appetite GREEDIEST = new StepTrial.Appetite(8192, 8);
 
     /** The rest is for the rows that come beside it. */
     private static final double USABLE = 0.8;
@@ -47,10 +49,16 @@ final class StepRoom {
     /** By query, for the queue alone. Decoding every plan for each request would cost more than folding it. */
     private final Map<Long, StepTrial.Appetite> appetites = new HashMap<>();
 
+    private Supplier<Tables> tables = () -> Tables.NONE;
+
     StepRoom(Environment environment, ClusterView view) {
         this.environment = environment;
         this.view = view;
         memory = environment.memory();
+    }
+
+    void tryJoinsOn(Supplier<Tables> held) {
+        tables = held;
     }
 
     void check(
@@ -70,6 +78,7 @@ final class StepRoom {
         long watermark = view.watermarks(stream.id()).at(view.time());
         StepTrial trial = new StepTrial(
                 new LoggedRows(stream.id(), stream.schema(), view.time(), 0, rows.bytes(), new int[0], watermark),
+                tables.get(),
                 view.editions(),
                 partialBytes,
                 (long) (USABLE * memory.mostStateBytes(0, false)));
@@ -100,10 +109,6 @@ final class StepRoom {
         List<RegisteredQuery> doubtful = queries.stream()
                 .filter(query -> appetiteOf(query).mostBytes(rows) > trial.partialBytes())
                 .toList();
-        if (doubtful.stream().anyMatch(query -> appetiteOf(query).joins())) {
-            // A trial has no tables, so the most that such a query could take decides.
-            return false;
-        }
         MemoryAccount.Share.Holding held = memory.share(MemoryUse.FOLDS).newHolding();
         held.resize(doubtful.isEmpty() ? 0 : trial.partialBytes());
         Boolean fits = LargeArrays.tryToMake("a request of history", () -> trial.fitsEach(doubtful));
