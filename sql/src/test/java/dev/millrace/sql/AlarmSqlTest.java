@@ -31,7 +31,7 @@ class AlarmSqlTest {
     @CsvSource(delimiterString = "=>", quoteCharacter = '`', textBlock = """
             readings RAISE WHEN ^kw                                    => WHEN
             readings RAISE WHEN ^AVG(kw) > 1                           => AVG cannot be used in a query with no window
-            readings RAISE WHEN ok ^FOR 32 DAYS                        => days in a hold time
+            readings RAISE WHEN ok ^FOR 32 DAYS                        => days after FOR
             readings RAISE WHEN ok ^FOR INTERVAL '-1 s'                => cannot be negative
             readings RAISE WHEN SILENT ^FOR 0 SECONDS                  => longer than zero
             readings RAISE WHEN SILENT FOR 1 HOUR CLEAR WHEN ^ok       => clears at the key's next record

@@ -85,7 +85,7 @@ public final class AlarmFit {
             // An alarm on windows gives its changes window by window, so a count of them is a reading in each.
             boolean countsByWindow = judgesEmptyWindows() && Cadence.of(source).slideMs() > OwnTime.STEP_MS;
             return needsRowsToHold() && !countsByWindow
-                    ? "these rows come at any time, so an empty window would break the hold of FOR; leave out the aggregates, or put the"
+                    ? "these rows come at any time, so an empty window would break the countdown of FOR; leave out the aggregates, or put the"
                             + " alarm on a TUMBLE of them, with windows that are long enough to have a row"
                     : null;
         }
@@ -101,7 +101,7 @@ public final class AlarmFit {
                         || (kind == Rhythm.Kind.MIXED && needsRowsToHold())
                         || holdsOnSparseColumns(read)
                 ? "these results have different slides, or a longer one than the alarm, so some of its windows never have a key's value: that"
-                        + " would break the hold of FOR, or pass for silence; give them all one slide, as with TUMBLE(results, window_end, ...)"
+                        + " would break the countdown of FOR, or pass for silence; give them all one slide, as with TUMBLE(results, window_end, ...)"
                 : null;
     }
 

@@ -282,11 +282,10 @@ final class AlarmPlanner {
                 ? Durations.millis(hold.interval())
                 : Durations.millis(hold.amount.getText() + " " + hold.UNIT().getText(), hold.amount);
         if (millis < 0) {
-            throw SqlErrors.bad(hold.start, "a hold time cannot be negative");
+            throw SqlErrors.bad(hold.start, "the time after FOR cannot be negative");
         }
         if (millis > Limits.MAX_SIZE_MS) {
-            throw SqlErrors.pastLimit(
-                    hold.start, TimeUnit.MILLISECONDS.toDays(Limits.MAX_SIZE_MS), "days in a hold time");
+            throw SqlErrors.pastLimit(hold.start, TimeUnit.MILLISECONDS.toDays(Limits.MAX_SIZE_MS), "days after FOR");
         }
         return millis;
     }

@@ -97,7 +97,7 @@ public record Replacement(QueryInfo running, Definition.OfQuery create, StreamIn
                 && newCounts.conditions().measured() != null) {
             return "this alarm counts by arrival; add TIMED BY accepted_at to keep that, or use DROP and CREATE to count by measured time";
         }
-        return "an alarm can be replaced only by one that differs in its conditions and hold times, and reads and gives the"
+        return "an alarm can be replaced only by one that differs in its conditions and FOR times, and reads and gives the"
                 + " same columns"
                 + (stream.schema().isDerived() ? ", and one on rows of results only if 0.4.0 or later created it" : "")
                 + "; to start afresh, use DROP and CREATE";
