@@ -268,3 +268,48 @@ The last column is what results wait for at a whole second, in all 8 shards toge
 | Joins, and a table alone | `EngineBenchmark joined-10k storm-10k`; `table.TableBenchmark`; on a cluster, `experiments/table_load.py DIR PORT` |
 | Each kind of [time](../../docs/time.md) | `TimeBenchmark` |
 | Kafka and line protocol, on a cluster | `mvn test -Dquick -pl cli -am -Dtest=ConnectorBenchmark -Dsurefire.failIfNoSpecifiedTests=false` |
+
+## Release 0.2.0
+
+### Layers
+
+This is one run on three nodes of 4 cores (AMD EPYC), at 100,000 readings a second, with every window checked. Delays count from when the watermark could
+first close the window.
+
+```sh
+java -cp 'cli/target/lib/*' bench/src/test/java/dev/millrace/bench/LayersBenchmark.java URL,URL,URL '.*'
+```
+
+| Case | p99, ms |
+|---|---|
+| One row a second: the first query; four layers above it | 14; 70 |
+| 10,000 readers of a query that gives 100,000 rows a second | 145 |
+| One reader of such a query with 1,000,000 keys | 249 |
+| The same with `LAG`; `SESSION`; `INCREASE`; `TIME_WEIGHTED_AVG` | 151; 219; 312; 439 |
+| 2,000 derived streams | 300 |
+
+### Isolation
+
+One run each, at 10M records a second on 24 cloud VMs of four cores. Figures are p99s, and both goals were missed.
+
+| `./millrace bench storm --rate 1e7` with | The other queries: alone, and beside it | The heavy work | Goal |
+|---|---|---|---|
+| `--scenario cascade --warmup 10 --seconds 70` | 130 and 313 ms | Nothing was refused | 25 ms added |
+| `--scenario whale --warmup 60 --seconds 44` | 134 and 250 ms | 829 ms, in 32 slices on all 24 machines | 25 ms added, and 300 ms |
+
+## Release 0.4.0
+
+### Large fleets
+
+Each is one run of the storm on shared cloud VMs, with marks and no wrong result. Delays are p99s, in ms.
+
+| Fleet | Storm | Its median second | Its worst 5 s | The calm's worst 5 s |
+|---|---|---|---|---|
+| 96 four-core machines | 150M/s | 3,391 | 5,247 | 1,047 |
+| 1,008 nodes on 84 four-core machines | 2M/s | 360 | 1,503 | 6,751 |
+
+On 96 machines, windows reached their subscribers within 269 ms of their ends. The rest of the delay was in a few producers' acknowledgements, and the drivers' machines may have caused it.
+
+The 1,008 nodes each had 1,300 MiB of heap, the serial collector, only the quick compiler and no warm-up. `bench/scripts/one-box --nodes N` runs a lighter load on one box.
+
+With `--ramp 10`, 24 and 96 four-core machines both held 300 ms up to 51M/s. Near 120M/s, they had 631 and 839 ms. So the rate that holds does not grow past 24 machines. The 96 went on to 240M/s, at 2.5 s, and refused 3% of the whole ramp.
