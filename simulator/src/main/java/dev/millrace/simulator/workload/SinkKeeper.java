@@ -82,7 +82,7 @@ final class SinkKeeper {
         if (sink != null && sink.followsMany()) {
             SinkBranches branches = view.sinks().branchesOf(sink);
             return branches.watch().earliestMark() >= history.sinksAwaitedThrough
-                    && branches.all().stream().allMatch(SinkKeeper::hasHeededShelves);
+                    && (!sink.givesAlerts() || branches.all().stream().allMatch(SinkKeeper::hasHeededShelves));
         }
         return sink != null
                 && view.time() >= history.sinksAwaitedThrough
