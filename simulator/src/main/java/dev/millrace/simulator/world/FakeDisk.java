@@ -30,9 +30,12 @@ public final class FakeDisk {
         }
     }
 
+    /** No test writes so much, so an append to such a disk need not add up its files. */
+    private static final long BOUNDLESS_BYTES = 1L << 40;
+
     private final RandomGenerator random;
     private Map<String, FakeFile> files = new TreeMap<>();
-    private long capacityBytes = 1L << 40;
+    private long capacityBytes = BOUNDLESS_BYTES;
     private long callNanos = 20_000;
     private long syncNanos = 500_000;
     private double nanosPerByte;
@@ -174,7 +177,7 @@ public final class FakeDisk {
     }
 
     void append(FakeFile file, Bytes bytes) {
-        int fitting = (int) Math.min(bytes.length(), freeBytes());
+        int fitting = capacityBytes == BOUNDLESS_BYTES ? bytes.length() : (int) Math.min(bytes.length(), freeBytes());
         file.append(bytes.slice(0, fitting));
         if (fitting < bytes.length()) {
             throw new Failure("No space left on device");

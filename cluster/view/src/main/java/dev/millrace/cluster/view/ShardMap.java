@@ -111,7 +111,7 @@ public final class ShardMap {
 
     /** Null unless the shard came from a split. */
     public @Nullable Fork fork(ShardId shard) {
-        return forks.get(shard.partition());
+        return isOfAFork(shard) ? forks.get(shard.partition()) : null;
     }
 
     /** The fork that the shard descends from and that came from no other, which may be its own. Null for a founding shard. */
@@ -221,7 +221,12 @@ public final class ShardMap {
     }
 
     public boolean isFinished(ShardId shard) {
-        return stages.get(shard.partition()) == Fork.Stage.FINISHED;
+        return isOfAFork(shard) && stages.get(shard.partition()) == Fork.Stage.FINISHED;
+    }
+
+    /** Every founding shard asks about itself several times in each tick, so this spares it the look-up. */
+    private static boolean isOfAFork(ShardId shard) {
+        return shard.partition() >= ClusterView.PARTITIONS;
     }
 
     /** No window that anyone will ask the fork for is placed after this. It only ever falls. */
