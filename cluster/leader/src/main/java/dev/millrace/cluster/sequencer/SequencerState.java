@@ -18,16 +18,9 @@ import dev.millrace.cluster.sequencer.history.AuditEntry;
 import dev.millrace.cluster.sequencer.history.AuditLog;
 import dev.millrace.cluster.sequencer.history.FiledPages;
 import dev.millrace.cluster.sequencer.history.TickKeeper;
-import dev.millrace.cluster.sequencer.statements.Cascade;
-import dev.millrace.cluster.sequencer.statements.CatalogRoom;
-import dev.millrace.cluster.sequencer.statements.DropList;
 import dev.millrace.cluster.sequencer.statements.Gathering;
-import dev.millrace.cluster.sequencer.statements.InstalmentPace;
 import dev.millrace.cluster.sequencer.statements.Instalments;
-import dev.millrace.cluster.sequencer.statements.Mentions;
-import dev.millrace.cluster.sequencer.statements.MixedList;
 import dev.millrace.cluster.sequencer.statements.Registry;
-import dev.millrace.cluster.sequencer.statements.Vetting;
 import dev.millrace.cluster.sequencer.watermarks.HoldRule;
 import dev.millrace.cluster.sequencer.watermarks.Recovery;
 import dev.millrace.cluster.sequencer.watermarks.Sharing;
@@ -35,14 +28,11 @@ import dev.millrace.cluster.sequencer.watermarks.SourceWait;
 import dev.millrace.cluster.sequencer.watermarks.StatedSources;
 import dev.millrace.cluster.sequencer.watermarks.Watermarks;
 import dev.millrace.cluster.ticks.Envelope;
-import dev.millrace.cluster.view.ApplyPlan;
 import dev.millrace.cluster.view.Caller;
 import dev.millrace.cluster.view.Cases;
 import dev.millrace.cluster.view.Chain;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
-import dev.millrace.cluster.view.Definition;
-import dev.millrace.cluster.view.OnBehalf;
 import dev.millrace.cluster.view.Outcome;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.ShardId;
@@ -51,15 +41,10 @@ import dev.millrace.cluster.view.Tick;
 import dev.millrace.cluster.view.TickBatch;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.time.Gap;
-import dev.millrace.engine.time.rules.Level2;
-import dev.millrace.engine.time.rules.Level3;
-import dev.millrace.engine.time.rules.Level5;
 import dev.millrace.engine.time.rules.Level7;
 import dev.millrace.engine.time.rules.Level8;
 import dev.millrace.engine.time.rules.Level9;
 import dev.millrace.records.ErrorCode;
-import dev.millrace.records.Limits;
-import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.wire.Appended;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.records.wire.Codec;
@@ -108,8 +93,8 @@ public final class SequencerState {
     private final Conditions conditions = new Conditions(points);
     private final TickKeeper keeper = new TickKeeper();
     private final Registry registry = new Registry(view, keeper);
-    private final Instalments instalments = new Instalments();
-    private final Gathering gathering = new Gathering();
+    private final Repeats repeats = new Repeats(view, producers);
+    private final StatementRule statements = new StatementRule(view, registry, repeats, this::audited, this::make);
     private final AuditLog audit = new AuditLog();
     private final DerivedRule derived = new DerivedRule(view, registry, this::make);
     private final BatchJudge judge = new BatchJudge(view, registry, producers, conditions, derived);
@@ -122,12 +107,7 @@ public final class SequencerState {
     /** The changes of the tick that is being made. */
     private List<Change> changes = new ArrayList<>();
 
-    /** By which that tick's definitions are judged. */
-    private long roomBytes;
-
     private boolean hasLostEnd;
-    /** No part of the state: only a leader has one. */
-    private @Nullable Vetting vetting;
 
     public ClusterView view() {
         return view;
@@ -173,21 +153,17 @@ public final class SequencerState {
 
     /** Whether a long request is being checked or applied. */
     boolean hasLongRequest() {
-        return instalments.areUnderWay() || gathering.whole() != null;
+        return statements.hasLongRequest();
     }
 
     /** Whether it must wait for a long request. */
     boolean holdsUp(Submission submission) {
-        return instalments.holdUp(submission, view) || gathering.holdsUp(submission, view.time());
+        return statements.holdUp(submission);
     }
 
     /** For the leader, once a tick. Checks more of the long request that awaits it, and gives the verdict once there is one. */
     Optional<Decision> vet(LongSupplier catalogBytes) {
-        Gathering.Whole whole = gathering.whole();
-        if (whole != null && vetting == null) {
-            vetting = new Vetting(view, registry, whole, catalogBytes);
-        }
-        return Optional.ofNullable(vetting).map(Vetting::goOn);
+        return statements.vet(catalogBytes);
     }
 
     /** Whether ticks may have been lost since the last. Whoever proposes the next must say so. */
@@ -228,9 +204,7 @@ public final class SequencerState {
         long time = Math.max(proposal.time(), view.time() + 1);
         changes = new ArrayList<>();
         hasLostEnd = false;
-        roomBytes = proposal.decisions().stream()
-                .mapToLong(each -> each instanceof Decision.Room room ? room.catalogBytes() : CatalogRoom.UNLIMITED)
-                .reduce(CatalogRoom.UNLIMITED, Math::min);
+        statements.beginTick(proposal.decisions());
         holdRule.apply(proposal, time);
         List<TickBatch> batches = new ArrayList<>();
         List<Tick.Receipt> receipts = new ArrayList<>();
@@ -239,15 +213,15 @@ public final class SequencerState {
         Envelope inInstalments = null;
         for (Envelope envelope : proposal.envelopes()) {
             // Their senders go on sending those that must wait.
-            boolean isLong = isLong(envelope.submission());
+            boolean isLong = statements.isLong(envelope.submission());
             boolean waits = holdsUp(envelope.submission())
-                    || (isLong && instalments.areUnderWay())
+                    || (isLong && statements.areInstalmentsUnderWay())
                     || (inInstalments != null && envelope.submission() instanceof Submission.Definitions);
             if (waits || !origins.claim(envelope)) {
                 continue;
             }
             if (Gathering.labelOf(envelope.submission()) != null) {
-                Optional.ofNullable(gathering.take(envelope, time))
+                Optional.ofNullable(statements.takePiece(envelope, time))
                         .ifPresent(outcome -> receipts.add(receipt(envelope, outcome)));
                 continue;
             }
@@ -288,12 +262,12 @@ public final class SequencerState {
         rejections.finishTick();
         registry.watermarks().move(lastTime, time, this::make);
         derived.move(changes, lastTime);
-        carryOut(others, inInstalments, proposal.decisions(), receipts);
-        applyInstalments(
-                !batches.isEmpty() && view.follows(Level7.INSTALMENTS_MAKE_WAY_FOR_RECORDS),
+        others.forEach(envelope -> receipts.add(receipt(envelope, carryOut(ifStillSynced(envelope.submission())))));
+        statements.goOn(
+                inInstalments,
+                !batches.isEmpty(),
                 proposal.decisions(),
-                receipts);
-        gathering.age(time, instalments.areUnderWay());
+                (envelope, outcome) -> receipts.add(receipt(envelope, outcome)));
         Lookalikes.splitOff(changes, view, this::split);
         lossRule.nameLostEnd(proposal);
         proposal.decisions().forEach(decisions::accept);
@@ -324,7 +298,7 @@ public final class SequencerState {
                 keeper.snapshot(),
                 audit.snapshot(),
                 points.snapshot(),
-                instalments.snapshot(),
+                statements.savedInstalments(),
                 registry.watermarks().learnt(),
                 producers.longReplies().snapshot(),
                 hasLostEnd,
@@ -334,7 +308,7 @@ public final class SequencerState {
                 conditions.series().snapshot(),
                 audit.filed().snapshot(),
                 lossRule.committedTime(),
-                gathering.snapshot(),
+                statements.savedPieces(),
                 registry.settledAt());
     }
 
@@ -353,9 +327,7 @@ public final class SequencerState {
         conditions.series().limitTo(view.pointHalvings());
         points.restore(saved.points());
         conditions.series().restore(saved.series());
-        instalments.restore(saved.instalments());
-        gathering.restore(saved.gathering());
-        vetting = null;
+        statements.restore(saved.instalments(), saved.gathering());
         hasLostEnd = saved.hasLostEnd();
         registry.watermarks().restoreSharing(saved.sharing());
         registry.watermarks().sources().restore(saved.sources());
@@ -387,67 +359,16 @@ public final class SequencerState {
                 : bare;
     }
 
-    /** A DROP in the log of release 0.1.0 must be replayed whole. */
-    private boolean isLong(Submission submission) {
-        return Instalments.areIn(submission)
-                || (view.follows(Level5.MIXED_REQUESTS_GO_IN_INSTALMENTS) && MixedList.isLong(submission))
-                || (view.follows(Level3.DROP_LISTS_GO_IN_INSTALMENTS) && DropList.isLong(submission))
-                || (view.follows(Level2.CASCADES_GO_IN_INSTALMENTS) && Cascade.isLong(submission, view.catalog()));
-    }
-
-    private void carryOut(
-            List<Envelope> envelopes,
-            @Nullable Envelope inInstalments,
-            List<Decision> decided,
-            List<Tick.Receipt> receipts) {
-        envelopes.forEach(envelope -> receipts.add(receipt(envelope, carryOut(ifStillSynced(envelope.submission())))));
-        if (inInstalments != null) {
-            Optional.ofNullable(beginInstalments(inInstalments))
-                    .ifPresent(outcome -> receipts.add(receipt(inInstalments, outcome)));
-        }
-        for (Decision decision : decided) {
-            Gathering.Whole whole = gathering.whole();
-            if (decision instanceof Decision.Vetted verdict && whole != null && whole.isJudgedBy(verdict)) {
-                gathering.clear();
-                vetting = null;
-                Optional.ofNullable(beginVetted(whole, verdict))
-                        .ifPresent(outcome -> receipts.add(receipt(whole.envelope(), outcome)));
-            }
-        }
-    }
-
-    private void applyInstalments(boolean isBesideRecords, List<Decision> decided, List<Tick.Receipt> receipts) {
-        Decision.Learning learning = null;
-        for (Decision decision : decided) {
-            learning = decision instanceof Decision.Learning said ? said : learning;
-        }
-        instalments.goOn(
-                new InstalmentPace(view.time(), isBesideRecords, learning),
-                view.catalog(),
-                (request, statements) -> define(request, statements, true),
-                (envelope, outcome) -> receipts.add(
-                        receipt(envelope, remembered((Submission.Definitions) envelope.submission(), outcome))));
-    }
-
-    private Outcome.@Nullable Refused refusalIfRevoked(Submission submission) {
-        return submission instanceof OnBehalf request && view.follows(Level3.VOTERS_REFUSE_REVOKED_TOKENS)
-                ? view.tokens().refusalOf(request.caller())
-                : null;
-    }
-
     private Outcome carryOut(Submission submission) {
-        Outcome revoked = refusalIfRevoked(submission);
+        Outcome revoked = repeats.refusalIfRevoked(submission);
         if (revoked != null) {
             return revoked;
         } else if (submission instanceof Submission.Unconfirmed word) {
             audit.add(word, view.time());
         } else if (submission instanceof Submission.Definitions definitions) {
-            Outcome earlier = earlierOutcomeOf(definitions);
-            return earlier != null
-                    ? earlier
-                    : remembered(definitions, define(definitions, definitions.statements(), false));
+            return statements.carryOut(definitions);
         } else if (submission instanceof Submission.Numbered numbered) {
-            return carryOutOnce(numbered);
+            return repeats.carryOutOnce(numbered, this::carryOut);
         } else if (submission instanceof Submission.Consent consent) {
             return consent.holdsIn(view) ? carryOut(consent.word()) : Submission.Consent.LAPSED;
         } else if (submission instanceof Submission.SetStanding set) {
@@ -507,21 +428,6 @@ public final class SequencerState {
         return new Outcome.Done();
     }
 
-    /** Its number is kept as that of a request with no statements. */
-    private Outcome carryOutOnce(Submission.Numbered numbered) {
-        Submission.Definitions empty =
-                new Submission.Definitions(Caller.ANYONE, List.of(), numbered.number(), numbered.digest());
-        Outcome earlier = earlierOutcomeOf(empty);
-        if (earlier != null) {
-            return earlier;
-        }
-        Outcome outcome = carryOut(numbered.request());
-        if (!(numbered.request() instanceof Submission.Barrier)) {
-            remembered(empty, outcome instanceof Outcome.Done ? Submission.Numbered.REPEATED : outcome);
-        }
-        return outcome;
-    }
-
     private void split(Submission.Outgrown request) {
         SplitRule.apply(request, view, this::make, stop -> registry.stop(stop, this::make));
     }
@@ -540,97 +446,6 @@ public final class SequencerState {
         int before = changes.size();
         Outcome outcome = request.get();
         audit.add(caller, changes.subList(before, changes.size()), view);
-        return outcome;
-    }
-
-    private Outcome define(Submission.Definitions request, List<Definition> statements, boolean isInstalment) {
-        return audited(
-                request.caller(),
-                () -> registry.define(request.caller(), statements, view.time(), roomBytes, isInstalment, this::make));
-    }
-
-    /** Null if the outcome is still to come. */
-    private @Nullable Outcome beginVetted(Gathering.Whole whole, Decision.Vetted verdict) {
-        Submission.Definitions request = whole.request();
-        Outcome foregone = foregoneOutcomeOf(request);
-        long[] plan = verdict.plan();
-        if (foregone != null) {
-            return foregone;
-        } else if (whole.premise() != null && !whole.premise().holdsIn(view)) {
-            return ApplyPlan.OUTDATED;
-        } else if (verdict.refusal() != null) {
-            return remembered(request, verdict.refusal());
-        } else if (plan != null && MixedList.isPlan(plan)) {
-            instalments.beginMixed(whole.envelope(), plan);
-        } else if (plan != null || Cascade.isLong(request, view.catalog())) {
-            instalments.begin(whole.envelope(), whole.mentions(), view.catalog());
-        } else {
-            return carryOut(request);
-        }
-        return null;
-    }
-
-    private @Nullable Outcome foregoneOutcomeOf(Submission.Definitions request) {
-        Outcome revoked = refusalIfRevoked(request);
-        return revoked != null ? revoked : earlierOutcomeOf(request);
-    }
-
-    /** Before the seventh edition a long request comes in one piece, and every voter checks it at once. Null if its outcome is still to come. */
-    private @Nullable Outcome beginInstalments(Envelope envelope) {
-        Submission.Definitions request = (Submission.Definitions) envelope.submission();
-        Outcome earlier = foregoneOutcomeOf(request);
-        if (earlier != null) {
-            return earlier;
-        }
-        if (MixedList.isLong(request)) {
-            long[] plan = registry.planOf(request, view.time(), roomBytes);
-            if (plan == null) {
-                return carryOut(request);
-            }
-            instalments.beginMixed(envelope, plan);
-            return null;
-        }
-        List<Definition> statements = Instalments.areIn(request) ? Instalments.allOf(request) : List.of();
-        Outcome.Refused refused = DropList.isLong(request)
-                ? registry.checkDrops(request, view.time())
-                : registry.check(request.caller(), statements, view.time(), roomBytes);
-        if (refused != null) {
-            return remembered(request, refused);
-        }
-        instalments.begin(envelope, Mentions.of(statements), view.catalog());
-        return null;
-    }
-
-    /** Null unless its number decides. */
-    private @Nullable Outcome earlierOutcomeOf(Submission.Definitions request) {
-        ProducerNumber number = request.number();
-        if (number != null) {
-            // What release 0.1.0 refused must be refused again when its log is replayed.
-            int extraRoom = view.follows(Level2.STATEMENTS_HAVE_ROOM_FOR_MORE_PRODUCERS)
-                    ? Limits.MORE_PRODUCERS_OF_STATEMENTS
-                    : 0;
-            ProducerTable.Lookup lookup = producers.lookUp(number, request.digest(), view.time(), extraRoom);
-            if (lookup instanceof ProducerTable.Lookup.Repeat repeat) {
-                return repeat.definitions() != null
-                        ? repeat.definitions()
-                        : new Outcome.Refused(
-                                ErrorCode.SEQUENCE_REUSED, "this Producer-Seq was already used for records");
-            } else if (lookup instanceof ProducerTable.Lookup.Refusal refusal) {
-                return refusal.refused();
-            }
-        }
-        return null;
-    }
-
-    private Outcome remembered(Submission.Definitions request, Outcome outcome) {
-        ProducerNumber number = request.number();
-
-        boolean toBePlannedAgain =
-                outcome instanceof Outcome.Refused refused && refused.code().retryable();
-        if (number != null && !toBePlannedAgain) {
-            long givenAt = view.follows(Level3.KEPT_REPLIES_HAVE_A_TIME) ? view.time() : 0;
-            producers.rememberDefinitions(number, request.digest(), view.time(), outcome, givenAt);
-        }
         return outcome;
     }
 
@@ -674,9 +489,7 @@ public final class SequencerState {
                         .ifPresent(tick -> lossRule.noteCommitted(tick.time())));
         cases.on(Decision.TicksArchived.class, archived -> keeper.archivedThrough(archived.index()));
         cases.on(Decision.Make.class, made -> {
-            // The rest of a list of drops would be refused for a name that had expired since it was checked.
-            if (!(made.change() instanceof Change.QueriesExpired
-                    && (instalments.areDrops() || gathering.whole() != null))) {
+            if (!(made.change() instanceof Change.QueriesExpired && statements.needEveryName())) {
                 make(made.change());
             }
         });
