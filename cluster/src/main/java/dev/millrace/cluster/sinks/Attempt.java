@@ -126,9 +126,7 @@ final class Attempt implements SinkRun, Poster.Owner {
     public boolean isStillFor(@Nullable Sink now) {
         return !closed
                 && now != null
-                && !now.paused()
-                && now.turn() == sink.turn()
-                && now.target().equals(sink.target())
+                && now.goesOnFrom(sink)
                 && context.clusterId().get().isPresent()
                 && context.termsOf(now).equals(terms)
                 && (isMoving || now.progress().movedAt() == movedAt);

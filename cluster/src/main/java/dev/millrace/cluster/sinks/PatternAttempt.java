@@ -234,11 +234,9 @@ final class PatternAttempt implements SinkRun, Poster.Owner {
     public boolean isStillFor(@Nullable Sink now) {
         return !closed
                 && now != null
-                && !now.paused()
-                && now.turn() == sink.turn()
+                && now.goesOnFrom(sink)
                 && now.query().equals(sink.query())
                 && view.sinks().branchesOf(now).definedAt() == definedAt
-                && now.target().equals(sink.target())
                 && context.clusterId().get().isPresent()
                 && (isMoving || now.progress().movedAt() == movedAt);
     }

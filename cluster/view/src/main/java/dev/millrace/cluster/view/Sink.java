@@ -129,6 +129,11 @@ public record Sink(
                 : further.position().equals(position());
     }
 
+    /** Whether an attempt that began on the other may go on with this. */
+    public boolean goesOnFrom(Sink other) {
+        return !paused && turn == other.turn && target.equals(other.target);
+    }
+
     Sink movedTo(Progress further, boolean stillFails) {
         return new Sink(name, query, target, createdAt, paused, shelvedAt, further, stillFails ? failure : null, turn);
     }
