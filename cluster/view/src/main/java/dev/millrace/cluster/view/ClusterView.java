@@ -345,7 +345,7 @@ public final class ClusterView {
         if (times.lastDistortion != null) {
             return times.lastDistortion.to();
         }
-        long restart = log.editionStarts.getOrDefault(Level5.DISTORTIONS_OF_TIME_ARE_KEPT, 0L);
+        long restart = log.editionStarts.getOrDefault(Level5.DISTORTIONS_OF_TIME_ARE_KEPT.edition(), 0L);
         return follows(Level8.NEWER_STREAMS_HAVE_NO_DISTORTION)
                         && restart <= catalog().stream(streamId).createdAt()
                 ? 0
