@@ -35,4 +35,9 @@ with the same constants, and any later one, gets a template of its own, as befor
 
 The `latency` mix has about ten such queries for each filter. It took 533 ns a record on a busy machine, of which about 200 were in tables and the rest in matching and windows.
 
-Not shared: conditions on text, on two values at once or with `OR`, and a `THEN` that computes. Those cost each match an evaluation.
+## Texts
+
+`FILTER (WHERE name = 'Site-17')` was evaluated for each query. A template now numbers the texts that its folds ask for (`BandTexts`), so each is a range of one number, and a row costs one lookup and one search.
+In `CliffBenchmark`, with 1,000 such queries on each row, folding fell from 46,269 to 496 ns a record. Those are single runs on a busy machine. The sweep still evaluates such a condition, by its mask of common texts.
+
+Not shared: other conditions on text, conditions on two values at once or with `OR`, and a `THEN` that computes. Those cost each match an evaluation.

@@ -3,6 +3,7 @@ package dev.millrace.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.engine.window.WindowLimits;
+import dev.millrace.records.ColumnType;
 import dev.millrace.records.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
@@ -108,6 +109,20 @@ class SharedConstantsTest {
         checkFaults(Stream.generate(new Relatives(random)).limit(40).toList(), random);
     }
 
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void soDoRelativesThatEachAskForAText(int seed) {
+        Random random = new Random(seed);
+        Relatives relatives = new Relatives(random);
+        RandomQueries values = new RandomQueries(random);
+        int column = STREAM.schema().types().indexOf(ColumnType.VARCHAR);
+        Supplier<String> withTexts = () -> Pattern.compile("(?<=\\(WHERE |WHEN ).*?(?=\\) AS | THEN )")
+                .matcher(relatives.get())
+                .replaceAll(condition -> "t = '" + values.record()[column] + "'");
+        RandomRun run = new RandomRun(seed, WindowLimits.DEFAULT);
+        RandomisedEngineTest.check(run, run.run(withTexts, 80, 120, 12));
+    }
+
     /** Nearly every query has a select list of its own, so most are in mixed templates. */
     @ParameterizedTest
     @MethodSource("seeds")
@@ -131,23 +146,28 @@ class SharedConstantsTest {
 
     @Test
     void aRowCostsTheSameWorkHoweverManyThresholdsThereAre() {
-        assertThat(workFor(1000, "%s")).isEqualTo(workFor(1, "%s"));
+        assertThat(workFor(1000, "x > %s")).isEqualTo(workFor(1, "x > %s"));
     }
 
     @Test
     void soItDoesWhereEachIsWrittenAsAProduct() {
-        assertThat(workFor(1000, "0.9 * %s")).isEqualTo(workFor(1, "%s"));
+        assertThat(workFor(1000, "x > 0.9 * %s")).isEqualTo(workFor(1, "x > %s"));
     }
 
-    private static long workFor(int thresholds, String bound) {
+    @Test
+    void andHoweverManyTextsAreAskedFor() {
+        assertThat(workFor(1000, "t = 'a%s'")).isEqualTo(workFor(1, "t = 'a%s'"));
+    }
+
+    private static long workFor(int thresholds, String condition) {
         MegaGraph graph = Engine.newGraph(1);
         for (int id = 0; id < thresholds; id++) {
             graph.add(STREAM.query(
                     id,
                     START,
                     1,
-                    "SELECT COUNT(*), SUM(y) FILTER (WHERE x > %s)%sWHERE a = 1 GROUP BY window_end"
-                            .formatted(bound.formatted(id / 200.0), TestStream.hop(200, 200))));
+                    "SELECT COUNT(*), SUM(y) FILTER (WHERE %s)%sWHERE a = 1 GROUP BY window_end"
+                            .formatted(condition.formatted(id / 200.0), TestStream.hop(200, 200))));
         }
         fold(
                 graph,

@@ -14,8 +14,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param low the least {@linkplain OrderedLongs ordered} value in the range
  * @param high the greatest
+ * @param text if the probe is a column of text, what it must equal. {@link BandTexts} then gives the range
  */
-record Band(Gauge gauge, long low, long high) {
+record Band(Gauge gauge, long low, long high, @Nullable String text) {
     /** Neither value is text, or can fault. */
     record Gauge(StateKind kind, Expr probe, Expr inside, Expr outside) {
         boolean hasOutside() {
@@ -38,12 +39,20 @@ record Band(Gauge gauge, long low, long high) {
                 || call.type() == ColumnType.VARCHAR) {
             return null;
         }
-        Range range = rangeOf(call.operands().get(0));
         Expr inside = call.operands().get(1);
         Expr outside = call.operands().get(2);
-        return range == null || range.low > range.high || inside instanceof Expr.Call || outside instanceof Expr.Call
+        if (inside instanceof Expr.Call || outside instanceof Expr.Call) {
+            return null;
+        } else if (call.operands().get(0) instanceof Expr.Call test
+                && test.operator() == Operator.EQUAL
+                && test.operands().get(0) instanceof Expr.Input column
+                && test.operands().get(1) instanceof Expr.TextLiteral text) {
+            return new Band(new Gauge(state.kind(), column, inside, outside), 0, 0, text.value());
+        }
+        Range range = rangeOf(call.operands().get(0));
+        return range == null || range.low > range.high
                 ? null
-                : new Band(new Gauge(state.kind(), range.probe, inside, outside), range.low, range.high);
+                : new Band(new Gauge(state.kind(), range.probe, inside, outside), range.low, range.high, null);
     }
 
     static @Nullable Range rangeOf(Expr condition) {

@@ -3,6 +3,7 @@ package dev.millrace.engine.fold;
 import dev.millrace.engine.aggregate.Cells;
 import dev.millrace.engine.aggregate.Merges;
 import dev.millrace.engine.aggregate.OrderedLongs;
+import dev.millrace.records.ColumnType;
 import dev.millrace.records.ColumnVector;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -21,6 +22,7 @@ final class BandCells {
     private static final int GROUPS_AT_ONCE = 64;
 
     private final List<StateForms.Gauged> gauges;
+    private final BandTexts texts;
     private final int linkOffset;
     private long usedWords;
 
@@ -34,6 +36,7 @@ final class BandCells {
 
     BandCells(StateForms forms, int linkOffset) {
         gauges = forms.gauges;
+        texts = forms.texts;
         this.linkOffset = linkOffset;
     }
 
@@ -82,7 +85,9 @@ final class BandCells {
 
     /** Sets each of the workspace's {@code steps[i]} to the cell that takes the value inside a band, for the probe's value in {@code rows[i]}. */
     void findSteps(int gauge, ColumnVector probe, int[] rows, int count, FoldWorkspace work) {
-        long[] values = OrderedLongs.of(probe, rows, count, work.longs);
+        long[] values = probe.type == ColumnType.VARCHAR
+                ? texts.numbersOf(probe, rows, count, work.longs)
+                : OrderedLongs.of(probe, rows, count, work.longs);
         int cellWords = gauges.get(gauge).layout().wordCount();
         long[] all = steps.elements();
         long[] links = work.links;

@@ -3,6 +3,7 @@ package dev.millrace.engine.fold;
 import dev.millrace.engine.aggregate.CellLayout;
 import dev.millrace.engine.sharing.FoldShape;
 import dev.millrace.sql.plan.Expr;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.objects.ObjectArrays;
@@ -42,6 +43,11 @@ final class StateForms {
 
     final List<Gauged> gauges = new ArrayList<>();
     final List<Evaluated> evaluated = new ArrayList<>();
+
+    final BandTexts texts = new BandTexts();
+
+    /** By slot, those of the texts that it has acquired. */
+    private final Int2ObjectOpenHashMap<List<String>> textsOfSlot = new Int2ObjectOpenHashMap<>(0);
 
     /** By slot: for each state in turn, the least and the greatest value of its band. */
     private long[][] boundsOfSlot = {};
@@ -88,8 +94,16 @@ final class StateForms {
             long[] bounds = new long[2 * shape.states().size()];
             for (int state = 0; state < shape.states().size(); state++) {
                 Band band = Band.of(shape.states().get(state));
-                bounds[2 * state] = band == null ? 0 : band.low();
-                bounds[2 * state + 1] = band == null ? 0 : band.high();
+                String text = band == null ? null : band.text();
+                if (text != null) {
+                    bounds[2 * state] = bounds[2 * state + 1] = texts.acquire(text);
+                    textsOfSlot
+                            .computeIfAbsent(slot, absent -> new ArrayList<>(1))
+                            .add(text);
+                } else if (band != null) {
+                    bounds[2 * state] = band.low();
+                    bounds[2 * state + 1] = band.high();
+                }
             }
             boundsOfSlot = ObjectArrays.grow(boundsOfSlot, slot + 1);
             boundsOfSlot[slot] = bounds;
@@ -97,6 +111,8 @@ final class StateForms {
     }
 
     void remove(int slot) {
+        textsOfSlot.getOrDefault(slot, List.of()).forEach(texts::release);
+        textsOfSlot.remove(slot);
         for (Evaluated each : evaluated) {
             if (each.form.lifted != null) {
                 each.form.removeUse(each.useOfSlot[slot]);

@@ -85,7 +85,8 @@ final class StepWriter {
     }
 
     void addState(FoldShape.State state, int offset) {
-        Band band = Band.of(state);
+        Band any = Band.of(state);
+        Band band = any != null && any.text() == null ? any : null;
         Expr argument = state.argument();
         if (band != null && !band.gauge().hasOutside()) {
             addRange(Op.NARROW, new Test(new Band.Range(band.gauge().probe(), band.low(), band.high()), false));
