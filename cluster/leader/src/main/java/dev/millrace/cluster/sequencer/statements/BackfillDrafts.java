@@ -130,7 +130,7 @@ final class BackfillDrafts {
         if (rule == null) {
             return start >= nameFreeAt
                     ? then
-                    : (now.isAlarm() ? QueryDrafts.judgingAfter(nameFreeAt, then) : then).shownFrom(nameFreeAt);
+                    : (now.isAlarm() ? Registrations.judgingAfter(nameFreeAt, then) : then).shownFrom(nameFreeAt);
         }
         List<MissedRows.Stretch> lacked = MissedRows.lackedBy(then.registration(), footing.unbelieved(), view);
         if (!lacked.isEmpty()

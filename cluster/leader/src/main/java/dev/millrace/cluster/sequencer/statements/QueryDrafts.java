@@ -7,18 +7,13 @@ import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Definition;
 import dev.millrace.cluster.view.Lives;
-import dev.millrace.cluster.view.Measured;
 import dev.millrace.cluster.view.MissedRows;
 import dev.millrace.cluster.view.QueryInfo;
-import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.StreamInfo;
-import dev.millrace.cluster.view.WindowClock;
-import dev.millrace.engine.Lane;
 import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.WindowGrid;
 import dev.millrace.engine.time.rules.Level3;
-import dev.millrace.engine.time.rules.Level5;
 import dev.millrace.engine.time.rules.Level7;
 import dev.millrace.engine.time.rules.Level8;
 import dev.millrace.records.ErrorCode;
@@ -69,7 +64,7 @@ final class QueryDrafts {
     private final Registry registry;
     private final StreamDrafts streams;
     private final DerivedDrafts derived;
-    private final BackfillDrafts backfills;
+    private final Registrations registrations;
     private final long time;
     private final Consumer<Step> steps;
     private final Map<String, Standing> touched = new HashMap<>();
@@ -77,9 +72,7 @@ final class QueryDrafts {
     private final Map<Integer, Set<String>> touchedByStream = new HashMap<>();
     private final Set<String> purged = new HashSet<>();
     private @Nullable Set<String> underCounters;
-    private long nextId;
     private int liveCount;
-    private int suspects;
 
     QueryDrafts(
             ClusterView view,
@@ -89,7 +82,6 @@ final class QueryDrafts {
             BackfillDrafts backfills,
             long time,
             Consumer<Step> steps) {
-        this.backfills = backfills;
         this.derived = derived;
         this.view = view;
         catalog = view.catalog();
@@ -97,7 +89,7 @@ final class QueryDrafts {
         this.streams = streams;
         this.time = time;
         this.steps = steps;
-        nextId = registry.nextQueryId();
+        registrations = new Registrations(view, registry, derived, backfills, time);
         liveCount = catalog.liveQueryCount();
     }
 
@@ -126,7 +118,11 @@ final class QueryDrafts {
             throw Draft.refusal(
                     ErrorCode.BAD_SQL, create.line(), what + " is created twice at once; send this in a later request");
         }
-        QueryInfo query = define(create, past, streamOf(create), existing);
+        QueryInfo query = registrations.define(
+                create,
+                past,
+                streamOf(create),
+                existing == null ? null : existing.life().definition());
         if (existing != null
                 && create.replaces()
                 && touched.containsKey(create.name().key())) {
@@ -162,7 +158,7 @@ final class QueryDrafts {
 
     /** Every query that is created after the statements so far has a higher id. */
     long newestId() {
-        return nextId - 1;
+        return registrations.newestId();
     }
 
     QueryInfo drop(Name name, int line) {
@@ -346,7 +342,9 @@ final class QueryDrafts {
             touch(create.name().key(), new Standing(existing.life(), null));
             return existing.life().definition();
         }
-        QueryInfo heir = define(create, past, stream, existing).asReplacement();
+        QueryInfo heir = registrations
+                .define(create, past, stream, existing.life().definition())
+                .asReplacement();
         String obstacle = Succession.obstacle(
                 existing.life().definition(),
                 heir.clock(),
@@ -426,110 +424,6 @@ final class QueryDrafts {
 
     private StreamInfo streamOf(Definition.OfQuery create) {
         return streams.asPlanned(create.stream(), create.schemaChecksum(), create.line());
-    }
-
-    private QueryInfo define(
-            Definition.OfQuery create,
-            Definition.@Nullable OfBackfill past,
-            StreamInfo stream,
-            @Nullable Standing existing) {
-        boolean replaces = existing != null && existing.isLive();
-        boolean readsResults = stream.schema().isDerived();
-        long completeFrom = readsResults
-                ? derived.completeFrom(stream)
-                : create.onMeasuredTime() ? registry.watermarks().completeFrom(stream, replaces) : time;
-        RegisteredQuery registration =
-                register(create, stream, new ShardId(create.lane(), create.partition()), completeFrom);
-        // A query on measured time could never move back: no understudy can see the rows that were stamped ahead.
-        if (!create.onMeasuredTime() && registry.startsHeavy(registration)) {
-            Lane lane = create.lane().heavyTwin();
-            int partition = (registry.heavy().emptiestShard(lane).partition() + suspects++) % ClusterView.PARTITIONS;
-            registration = register(create, stream, new ShardId(lane, partition), completeFrom);
-        }
-        nextId++;
-        QueryInfo query = new QueryInfo(
-                create.name(),
-                registration,
-                create.columnNames(),
-                create.sizeMs(),
-                create.retentionMs(),
-                QueryInfo.NOT_DROPPED);
-        if (past != null) {
-            query = backfills.backdate(
-                    query, create, past, replaces ? null : lastLifeOf(create.name(), existing), replaces);
-        }
-        if (!create.onMeasuredTime()) {
-            return query;
-        }
-        // Nobody follows a subquery from one of its lives into the next.
-        QueryInfo previous = existing == null || replaces || create.name().isInternal()
-                ? null
-                : existing.life().definition();
-        Measured measured = readsResults
-                ? derived.start(stream, previous)
-                : registry.watermarks().start(stream, previous);
-        if (measured == null) {
-            throw Draft.refusal(
-                    ErrorCode.NAME_IN_USE,
-                    create.line(),
-                    "the dropped query " + create.name().written() + " was on another clock, so these windows could not"
-                            + " follow its own; use another name until its results expire");
-        }
-        measured = Objects.requireNonNullElse(query.measured(), measured);
-        if (previous != null
-                && previous.clock() instanceof WindowClock.OfData
-                && view.follows(Level5.A_NEW_LIFE_IS_SET_APART_FROM_THE_LAST)) {
-            measured = setApart(measured, registration);
-        }
-        return (registration.isAlarm() && previous != null && view.follows(Level3.A_NEW_ALARM_JUDGES_AFTER_THE_LAST)
-                        ? judgingAfter(measured.givesAfter(), query)
-                        : query)
-                .onMeasuredTime(measured);
-    }
-
-    /**
-     * A watermark on the data may stand still through a DROP and a CREATE. If the new query begins a millisecond later, a cursor tells which
-     * of the two it is in. No window is given up for that, and before any data a cursor is 0, which only means the start.
-     */
-    private static Measured setApart(Measured start, RegisteredQuery registration) {
-        long later = start.givesAfter() + 1;
-        return start.givesAfter() > 0 && WindowGrid.of(registration.plan()).firstEndAfter(start.givesAfter()) > later
-                ? new Measured(start.clock(), later)
-                : start;
-    }
-
-    /** Nobody is given an alarm's results that end by then, so it must take those windows for partial ones, which change nothing. */
-    static QueryInfo judgingAfter(long end, QueryInfo alarm) {
-        RegisteredQuery registered = alarm.registration();
-        WindowGrid grid = WindowGrid.of(registered.plan());
-        long completeFrom = Math.max(registered.completeFrom(), grid.startOf(grid.lastEndAtOrBefore(end)) + 1);
-        return new QueryInfo(
-                alarm.name(),
-                registered.completeFrom(completeFrom),
-                alarm.columnNames(),
-                alarm.sizeMs(),
-                alarm.retentionMs(),
-                QueryInfo.NOT_DROPPED);
-    }
-
-    /** A cursor may still lead to one that has expired. */
-    private @Nullable QueryInfo lastLifeOf(Name name, @Nullable Standing existing) {
-        List<QueryInfo> lives = catalog.rememberedLives(name);
-        return existing != null ? existing.life().definition() : lives.isEmpty() ? null : lives.get(lives.size() - 1);
-    }
-
-    private RegisteredQuery register(Definition.OfQuery create, StreamInfo stream, ShardId shard, long completeFrom) {
-        int version = stream.schema().version();
-        return new RegisteredQuery(
-                nextId,
-                stream.id(),
-                version,
-                shard.lane(),
-                shard.partition(),
-                time,
-                create.encodedPlan(),
-                false,
-                completeFrom);
     }
 
     /** The view works out by itself which unbelieved rows a new query lacks. */
