@@ -14,7 +14,7 @@ public final class SinkMarks {
         watch.behind().forEach(some -> some.keys().forEach(key -> behind.put(key, some.mark())));
     }
 
-    /** @param life the alarm that the branch is in, unless that is forgotten */
+    /** The {@code life} is the alarm that the branch is in, unless that is forgotten. */
     public long of(Sink branch, @Nullable QueryInfo life) {
         if (life == null) {
             return branch.position().logTime();

@@ -19,7 +19,7 @@ public record SinkWatch(
     /** The keys of the names that have this mark. */
     public record Behind(long mark, List<String> keys) {}
 
-    /** @param followed a {@link Sink#query} */
+    /** What the sink followed before, as a {@link Sink#query}. */
     public record Former(Name followed, long until) {}
 
     public long earliestMark() {
