@@ -42,6 +42,7 @@
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <test.minutes>10</test.minutes>
+    <test.jvmOptions />
     <antlr.version>4.13.2</antlr.version>
     <jackson.version>2.23.0</jackson.version>
     <jline.version>4.6.0</jline.version>
@@ -381,6 +382,8 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
           <configuration>
+            <!-- With Java's own settings, compiling takes more CPU than the tests. See journal/ten-minute-check.md. -->
+            <argLine>"@${maven.multiModuleProjectDirectory}/deploy/jvm/compiler.options" ${test.jvmOptions}</argLine>
             <environmentVariables>
               <MILLRACE_NODE_OPTS>-Dmillrace.warmUpMs=0</MILLRACE_NODE_OPTS>
               <XDG_STATE_HOME>${project.build.directory}/state</XDG_STATE_HOME>

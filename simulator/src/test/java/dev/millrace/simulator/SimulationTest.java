@@ -8,8 +8,11 @@ import dev.millrace.simulator.workload.Workload;
 import dev.millrace.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -21,6 +24,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SimulationTest {
     /** The next seed stands in for it in the quick set, until that bug is fixed. */
     private static final long SEED_OF_N10 = 2000009;
+
+    private static final Map<Long, Run> RUNS = new ConcurrentHashMap<>();
 
     static LongStream quickSet() {
         return LongStream.concat(
@@ -40,9 +45,28 @@ class SimulationTest {
     @ParameterizedTest(name = "simulator/run {0} --trace")
     @MethodSource("quickSet")
     void keepsEveryPromise(long seed) {
-        Simulation.Summary summary = Simulation.run(seed, line -> {});
+        assertThat(summaryOf(seed).acknowledged()).isPositive();
+    }
 
-        assertThat(summary.acknowledged()).isPositive();
+    private static Simulation.Summary summaryOf(long seed) {
+        return RUNS.computeIfAbsent(seed, unused -> new Run(seed)).summary();
+    }
+
+    /** Two tests read the quick set, and each seed runs for whichever asks first. One that fails runs again, and fails the other too. */
+    private static final class Run {
+        private final long seed;
+        private Simulation.@Nullable Summary summary;
+
+        Run(long seed) {
+            this.seed = seed;
+        }
+
+        synchronized Simulation.Summary summary() {
+            if (summary == null) {
+                summary = Simulation.run(seed, line -> {});
+            }
+            return summary;
+        }
     }
 
     @ParameterizedTest(name = "simulator/run {0} --healthy --trace")
@@ -66,7 +90,7 @@ class SimulationTest {
     @Test
     void theQuickSetReachesNoticesOfStallsThroughLayersAndForks() {
         assertThat(quickSet()
-                        .mapToObj(seed -> Simulation.run(seed, line -> {}))
+                        .mapToObj(SimulationTest::summaryOf)
                         .anyMatch(run -> run.notices() > 0
                                 && run.noticesThroughLayers() > 0
                                 && run.shardEvents().getOrDefault(ShardEvents.Kind.FORKS, 0L) > 0))

@@ -1,6 +1,7 @@
 package dev.millrace.testkit;
 
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -44,6 +45,10 @@ final class OwnJvm {
         System.getProperties().stringPropertyNames().stream()
                 .filter(name -> name.startsWith("millrace."))
                 .forEach(name -> command.add("-D" + name + "=" + System.getProperty(name)));
+        // It inlines as this one does, which spares it most of its compiling.
+        ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
+                .filter(flag -> flag.startsWith("-XX:") && flag.contains("Inline"))
+                .forEach(command::add);
         command.addAll(flags);
         command.addAll(List.of("-XX:-UsePerfData", "-ea", "-cp", System.getProperty("java.class.path")));
         command.addAll(List.of(OneTest.class.getName(), testId, verdict.toString()));
