@@ -9,7 +9,7 @@ every node, and nodes that called themselves hot too readily. Neither was the ma
 
 Unless stated, figures are single runs of 15 to 40 s on 24 shared cloud VMs with four driver machines, and every answer was right. The
 hosts took from nothing to a whole core from a VM at times, so differences under about 50 ms in a p99 mean nothing. The current figures
-are in [docs/routing.md](../docs/routing.md#measurements).
+are in [a record of runs](runs/rival-routers.md).
 
 ## How we found the cause
 
