@@ -38,7 +38,9 @@ public final class SecondFeed {
     private @Nullable Reply current;
     private final Set<Node> tried = new HashSet<>();
     private long restMs = SHORTEST_REST_MS;
-    private long restsUntilMs = Long.MIN_VALUE;
+
+    /** Feeds begin in crowds, just when the nodes are coldest or one has been lost. So a second begins as after the longest rest. */
+    private long restsUntilMs = endOfRest(LONGEST_REST_MS);
 
     /** The guard runs the reader's steps, and hands their failures to whoever waits for the first feed. */
     SecondFeed(Route route, Reader reader, Executor guard) {
@@ -59,19 +61,24 @@ public final class SecondFeed {
         }
     }
 
-    /** The rest doubles unless the reply lasted, and is drawn at random, so that a node which sends all away does not get them back together. */
+    /** The rest doubles unless the reply lasted. */
     void hangUp() {
         if (current != null) {
             long nowMs = Dispatcher.nowMs();
             if (!current.isRefused() || tried.size() >= MOST_ASKED_IN_A_ROW) {
                 boolean lasted = nowMs - current.begunAtMs > LASTING_MS;
                 restMs = lasted ? SHORTEST_REST_MS : Math.min(LONGEST_REST_MS, 2 * restMs);
-                restsUntilMs = nowMs + ThreadLocalRandom.current().nextLong(restMs / 2, restMs);
+                restsUntilMs = endOfRest(restMs);
                 tried.retainAll(Set.of(current.node));
             }
             current.abandon();
             current = null;
         }
+    }
+
+    /** It is drawn at random, so that a node which sends all away does not get them back together. */
+    private static long endOfRest(long longestMs) {
+        return Dispatcher.nowMs() + ThreadLocalRandom.current().nextLong(longestMs / 2, longestMs);
     }
 
     private void connect(Node first) {

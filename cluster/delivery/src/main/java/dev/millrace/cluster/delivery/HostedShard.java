@@ -23,14 +23,25 @@ import org.jspecify.annotations.Nullable;
 
 /** A shard of which this node is a replica. It stores each append, and hands it to the nodes that follow the shard. */
 final class HostedShard implements ShardResults {
+    /** It outlasts its watches, so that a node which asks for a few more queries is not indexed again for the rest. */
+    private static final class Follower {
+        Watch watch;
+
+        Follower(Watch watch) {
+            this.watch = watch;
+        }
+    }
+
+    private static final long[] NO_QUERIES = {};
+
     private final ShardId shard;
     private final ResultStore store;
     private final Publisher publisher;
     private final ClusterView view;
     private final Timings timings;
 
-    private final Map<String, Watch> watches = new LinkedHashMap<>();
-    private final QueryIndex<Watch> watchesByQuery = new QueryIndex<>();
+    private final Map<String, Follower> followers = new LinkedHashMap<>();
+    private final QueryIndex<Follower> followersByQuery = new QueryIndex<>();
     private @Nullable String dataLost;
 
     HostedShard(ShardId shard, ResultStore store, Publisher publisher, ClusterView view, Timings timings) {
@@ -55,15 +66,17 @@ final class HostedShard implements ShardResults {
         if (results.windowCount() > 0 && view.topology().primaryOf(shard).equals(publisher.address())) {
             timings.reach(Timings.Stage.RELEASED, shard.lane(), results.windowEnds()[0]);
         }
-        for (Watch watch : watches.values()) {
+        for (Follower follower : followers.values()) {
+            Watch watch = follower.watch;
             watch.cover(from, to);
             // Other slices wait for a fork, and so does a query that leaves it, so even its silence is news.
             if ((shard.isForked() || FeedMessages.endsASecond(shard, from, to)) && !isLocal(watch)) {
                 publisher.sendSoon(watch.follower);
             }
         }
-        for (int window = 0; window < results.windowCount() && !watchesByQuery.isEmpty(); window++) {
-            for (Watch watch : watchesByQuery.of(results.queryIds()[window])) {
+        for (int window = 0; window < results.windowCount() && !followersByQuery.isEmpty(); window++) {
+            for (Follower follower : followersByQuery.of(results.queryIds()[window])) {
+                Watch watch = follower.watch;
                 boolean wasEmpty = !watch.hasResults();
                 watch.add(results, window);
                 if (wasEmpty && watch.hasResults()) {
@@ -72,7 +85,7 @@ final class HostedShard implements ShardResults {
             }
         }
 
-        Watch local = watches.get(publisher.address());
+        Watch local = watchOf(publisher.address());
         if (local != null) {
             local.addWhole(results);
             publisher.handOver(take(local));
@@ -147,18 +160,16 @@ final class HostedShard implements ShardResults {
 
     /** Starts from where the follower is if the results since are in memory, and else from the newest. */
     void follow(String follower, FollowShard request, long nowMs) {
-        Watch served = watches.get(follower);
+        Watch served = watchOf(follower);
         if (served != null && served.request.version() == request.version() && !request.hasGap()) {
             served.renewedAtMs = nowMs;
             served.owesHeartbeat = true;
             return;
         }
-        unfollow(follower);
         Watch watch = new Watch(follower, request, nowMs);
-        watches.put(follower, watch);
-        for (long queryId : request.queryIds()) {
-            watchesByQuery.add(queryId, watch);
-        }
+        Follower known = followers.computeIfAbsent(follower, address -> new Follower(watch));
+        known.watch = watch;
+        followersByQuery.change(known, served == null ? NO_QUERIES : served.request.queryIds(), request.queryIds());
         List<ResultBlock> missed = store.recentAfter(request.after());
         if (missed == null) {
             watch.cover(store.head(), store.head());
@@ -179,21 +190,20 @@ final class HostedShard implements ShardResults {
     }
 
     void unfollow(String follower) {
-        Watch watch = watches.remove(follower);
-        if (watch != null) {
-            for (long queryId : watch.request.queryIds()) {
-                watchesByQuery.remove(queryId, watch);
-            }
+        Follower known = followers.remove(follower);
+        if (known != null) {
+            followersByQuery.change(known, known.watch.request.queryIds(), NO_QUERIES);
         }
     }
 
     @Nullable
     Watch watchOf(String follower) {
-        return watches.get(follower);
+        Follower known = followers.get(follower);
+        return known == null ? null : known.watch;
     }
 
     List<Watch> watches() {
-        return List.copyOf(watches.values());
+        return followers.values().stream().map(follower -> follower.watch).toList();
     }
 
     ResultSpan take(Watch watch) {

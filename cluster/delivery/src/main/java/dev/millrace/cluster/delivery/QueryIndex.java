@@ -24,6 +24,20 @@ final class QueryIndex<T> {
         return readers.isEmpty() && byQuery.remove(queryId) != null;
     }
 
+    /** For a reader that wanted the first queries, and now wants the second. Both are in rising order. */
+    void change(T reader, long[] before, long[] after) {
+        for (int old = 0, now = 0; old < before.length || now < after.length; ) {
+            if (now == after.length || (old < before.length && before[old] < after[now])) {
+                remove(before[old++], reader);
+            } else if (old == before.length || after[now] < before[old]) {
+                add(after[now++], reader);
+            } else {
+                old++;
+                now++;
+            }
+        }
+    }
+
     List<T> of(long queryId) {
         return byQuery.getOrDefault(queryId, List.of());
     }
