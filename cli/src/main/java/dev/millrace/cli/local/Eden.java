@@ -3,6 +3,7 @@ package dev.millrace.cli.local;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryUsage;
+import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
@@ -14,6 +15,9 @@ final class Eden {
     private static final long MOST_GARBAGE_BYTES = 1 << 30;
 
     private static final int PIECE_BYTES = 256 << 10;
+
+    /** The survivors' space is an eighth of it, rounded up to whole regions. */
+    private static final int EDEN_FOR_A_SURVIVOR = 6;
 
     private final MemoryPoolMXBean pool;
 
@@ -44,5 +48,15 @@ final class Eden {
                 made += PIECE_BYTES) {
             garbage.set(new byte[PIECE_BYTES]);
         }
+    }
+
+    /**
+     * The same, with enough that survives to fill the survivors' space. The young generation moves to whatever the heap has grown by, and a
+     * pause that is the first to write to those pages takes several times as long.
+     */
+    void collectFullyUnless(BooleanSupplier givesUp) {
+        byte[][] survivors = new byte[(int) (usage().getCommitted() / EDEN_FOR_A_SURVIVOR / PIECE_BYTES)][PIECE_BYTES];
+        collectUnless(givesUp);
+        Reference.reachabilityFence(survivors);
     }
 }

@@ -23,6 +23,7 @@ final class QuietCollector {
     private final @Nullable Eden eden = Eden.ofProcess().orElse(null);
     private final EndOfSecond endOfSecond = new EndOfSecond();
     private long unsettledBytes;
+    private long settledHeapBytes = Runtime.getRuntime().totalMemory();
 
     QuietCollector(BooleanSupplier seesRecords) {
         this.seesRecords = seesRecords;
@@ -46,12 +47,22 @@ final class QuietCollector {
             unsettledBytes += bytes;
         } else if (unsettledBytes >= WORTH_COLLECTING_BYTES) {
             unsettledBytes = 0;
-            for (int done = 0; done < COLLECTIONS_TO_TENURE; done++) {
-                eden.collectUnless(seesRecords);
-                // Back to back, the two would be one long stall to the other nodes.
-                Machine.pause(LOOK_GAP_MS);
-            }
+            settle(eden);
         }
+    }
+
+    private void settle(Eden young) {
+        long heapBytes = Runtime.getRuntime().totalMemory();
+        for (int done = 0; done < COLLECTIONS_TO_TENURE; done++) {
+            if (heapBytes > settledHeapBytes) {
+                young.collectFullyUnless(seesRecords);
+            } else {
+                young.collectUnless(seesRecords);
+            }
+            // Back to back, the two would be one long stall to the other nodes.
+            Machine.pause(LOOK_GAP_MS);
+        }
+        settledHeapBytes = heapBytes;
     }
 
     private void passEndOfSecond(Eden young) {
