@@ -19,7 +19,7 @@ Three more of the kind were found on the way. An alarm could be created while su
 | **After compiling** | Chosen. The loop gathers only the layers concerned, from a fresh view, and the queue judges them. A replacement takes a tick longer |
 
 **Requests that cross.** Each was judged on a view that lacked the other, so both passed. That held for a new alarm or rule beside a replacement, for two replacements, and for an alarm beside a `DROP` and `CREATE` of its input.
-The node now sends a `Premise`: the names that it judged, and a digest of the newest plans above and under them. The sequencer works the digest out again in the request's turn, and refuses if it differs. The node then compiles the request again.
+The node now sends a `Premise`: the names that it judged, and a digest of the newest plans above and under them. The sequencer works the digest out again in the request's turn, and refuses if it differs. The node then compiles the request again, up to four times in all.
 
 | What the sequencer compares | Verdict |
 |---|---|
@@ -30,4 +30,4 @@ The node now sends a `Premise`: the names that it judged, and a digest of the ne
 A long request's premise is checked once, before its first instalment. Release 0.5.0 cannot read a premise, so requests can still cross until the upgrade is finalized, and `status` then names the alarm.
 A `CASCADE` also used to excuse every alarm that its request had created before it. It now excuses only those that it drops.
 
-**Tests.** `RulesAsCodeTest.anEditThatKeepsAnUnchangedAlarmFromClearingIsRefused`, the two after it, and `ReplacementsUnderAlarmsTest`.
+**Tests.** `RulesAsCodeTest.anEditThatKeepsAnUnchangedAlarmFromClearingIsRefused`, the two after it, and `ReplacementsUnderAlarmsTest`. Its first crossing requests mostly passed without the fix too, since an idle leader gives each request a tick of its own. Behind a third request, eight of its nine cases fail without a premise.

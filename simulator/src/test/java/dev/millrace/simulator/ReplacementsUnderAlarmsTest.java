@@ -6,6 +6,7 @@ import static org.assertj.core.api.InstanceOfAssertFactories.THROWABLE;
 import static org.junit.jupiter.api.Named.named;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -127,23 +128,33 @@ class ReplacementsUnderAlarmsTest {
     @ParameterizedTest(name = "{0}")
     @MethodSource("requestsThatAreHarmlessAlone")
     void ofTwoThatCrossOneIsRefused(String first, String one, String other) {
-        for (int lagMs : new int[] {-60, -20, -5, 0, 5, 20, 60}) {
-            Scene crossing = new Scene(3, "SELECT id FROM s");
-            crossing.sql(0, peaksOver(0) + first);
-            crossing.world.runFor(1_000);
-
-            CompletableFuture<?> earlier = crossing.node(1).sql(lagMs < 0 ? other : one, null);
-            crossing.world.runFor(Math.abs(lagMs));
-            CompletableFuture<?> later = crossing.node(2).sql(lagMs < 0 ? one : other, null);
-
-            assertThat(Stream.of(earlier, later)
-                            .map(reply ->
-                                    crossing.await(reply.handle((results, refusal) -> Optional.ofNullable(refusal))))
-                            .flatMap(Optional::stream))
-                    .as("the refusals at a lag of %d ms", lagMs)
-                    .singleElement(THROWABLE)
-                    .hasMessageFindingMatch("could never clear|is read by query a");
+        for (List<String> order : List.of(List.of(one, other), List.of(other, one))) {
+            for (int node = 0; node < 3; node++) {
+                assertOneIsRefused(first, order, node, (node + 1) % 3, 0);
+            }
+            IntStream.of(5, 20, 60).forEach(lagMs -> assertOneIsRefused(first, order, 1, 2, lagMs));
+            assertOneIsRefused(first, order, 1, 1, 0);
         }
+    }
+
+    private static void assertOneIsRefused(String first, List<String> two, int node, int laterNode, int lagMs) {
+        Scene crossing = new Scene(3, "SELECT id FROM s");
+        crossing.sql(0, peaksOver(0) + first);
+        crossing.world.runFor(1_000);
+
+        // An idle leader would give the earlier a tick of its own. Behind another request they share one.
+        CompletableFuture<?> ahead = crossing.node(node).sql("CREATE STREAM ahead (v INT)", null);
+        crossing.world.runFor(1);
+        CompletableFuture<?> earlier = crossing.node(node).sql(two.get(0), null);
+        crossing.world.runFor(lagMs);
+        CompletableFuture<?> later = crossing.node(laterNode).sql(two.get(1), null);
+
+        assertThat(Stream.of(ahead, earlier, later)
+                        .map(reply -> crossing.await(reply.handle((results, refusal) -> Optional.ofNullable(refusal))))
+                        .flatMap(Optional::stream))
+                .as("the refusals when node %d is asked %d ms after node %d", laterNode, lagMs, node)
+                .singleElement(THROWABLE)
+                .hasMessageFindingMatch("could never clear|is read by query a");
     }
 
     @Test

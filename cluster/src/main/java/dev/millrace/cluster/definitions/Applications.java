@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Carries out APPLY: compares its rules with the catalog, off the loop, and sends on an ordinary request for the {@link Difference}. */
 final class Applications {
     /** Each further one follows somebody else's change to the same definitions. */
-    private static final int MOST_ATTEMPTS = 4;
+    static final int MOST_ATTEMPTS = 4;
 
     /** Runs the statements of a difference, as the request that asked for it. */
     interface Sender {

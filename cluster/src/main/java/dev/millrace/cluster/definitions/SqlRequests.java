@@ -64,7 +64,17 @@ public final class SqlRequests {
             String text,
             @Nullable ApplyPlan plan,
             @Nullable ProducerNumber number,
-            CompletableFuture<List<StatementResult>> reply) {}
+            CompletableFuture<List<StatementResult>> reply,
+            int attempt) {
+        /** Whether to judge it again, since others have changed its premise. An APPLY is first compared with the catalog again. */
+        boolean goesOnAfter(Outcome outcome) {
+            return plan == null && attempt < Applications.MOST_ATTEMPTS && outcome.equals(ApplyPlan.OUTDATED);
+        }
+
+        Request again() {
+            return new Request(caller, asked, text, plan, number, reply, attempt + 1);
+        }
+    }
 
     private final Ticks ticks;
     private final TickHistory history;
@@ -122,11 +132,11 @@ public final class SqlRequests {
                     caller,
                     text,
                     (statements, plan, outcome) ->
-                            compile(new Request(caller, text, statements, plan, number, outcome), true),
+                            compile(new Request(caller, text, statements, plan, number, outcome, 1), true),
                     () -> waitingChars -= text.length(),
                     reply);
         } else {
-            compile(new Request(caller, text, text, null, number, reply), false);
+            compile(new Request(caller, text, text, null, number, reply, 1), false);
         }
     }
 
@@ -217,7 +227,9 @@ public final class SqlRequests {
                     bytes,
                     rows,
                     outcome -> {
-                        if (!viewIsFresh
+                        if (request.goesOnAfter(outcome)) {
+                            compile(request.again(), true);
+                        } else if (!viewIsFresh
                                 && outcome instanceof Outcome.Refused refused
                                 && refused.code().retryable()) {
                             compile(request, true);
