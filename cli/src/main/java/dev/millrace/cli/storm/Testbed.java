@@ -94,6 +94,8 @@ final class Testbed implements AutoCloseable {
         } finally {
             cluster.release();
         }
+        // Its check grows the heap, and a pause that is the first to write to the new pages would be twice as long.
+        System.gc();
     }
 
     Report run(Settings settings) {
