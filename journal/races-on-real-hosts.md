@@ -65,7 +65,7 @@ A result no longer waits for the last machine of a phase, so the last column of 
 - **Producers spread over 113 nodes and not 45.** Leaving a robbed home probably sends them to the later pools, whose code is cold and whose partials all count. That may be a cost of the races.
 - **The closing tick came later,** at 52 ms and not 17 for half of the machines. The traced nodes mostly had theirs at 15 to 40, so that may be the later pools too. It is untraced.
 
-The figures of [the manual's table](../docs/performance.md#beside-050) are of ac97412ad for three nodes, and of 345c9e7cd for 24. Earlier builds gave 341 and 359 ms in single runs of `stolen-time` on 24 nodes, against 1,215 before any race.
+The figures of [the comparison with 0.5.0](runs/figures-0.6.0.md#earlier-builds) are of ac97412ad for three nodes, and of 345c9e7cd for 24. Earlier builds gave 341 and 359 ms in single runs of `stolen-time` on 24 nodes, against 1,215 before any race.
 
 ## Next
 

@@ -1,6 +1,6 @@
 # D3: some loads miss 300 ms and are not refused
 
-**How it showed.** From the first list of known bugs, for [other workloads](../../docs/performance.md#other-workloads) and [large fleets](../../docs/scaling.md). The promise check adds [the soak's bystanders](soak-bystanders-are-late.md),
+**How it showed.** From the first list of known bugs, for [other workloads](../../docs/performance.md#figures) and [large fleets](../../docs/scaling.md). The promise check adds [the soak's bystanders](soak-bystanders-are-late.md),
 and an independent tester [deep layers](l3-stop-takes-back-windows.md), which each wait for the log.
 
 **Still open.** `DeepLayersTest` shows the last, and `CrowdTest` the bystanders. `OverloadDelayTest` shows that what full links let in is late, with a p99 of 0.7 s. Only the benchmark shows the others, since they need real time.

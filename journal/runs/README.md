@@ -13,6 +13,7 @@ Each file records what was run on one build, and what it showed. The oldest come
 - [cost-of-telling](cost-of-telling.md): What the fixes of 0.4.0 cost
 - [three-hundred-machines](three-hundred-machines.md): The brief's 300 machines
 - [figures-0.5.0](figures-0.5.0.md): What the fixes of 0.5.0 cost
+- [figures-0.6.0](figures-0.6.0.md): The runs behind release 0.6.0's figures
 - [cost-of-the-fixes-0.6.0](cost-of-the-fixes-0.6.0.md): The storm with and without the fixes of 0.6.0
 
 ## Promise checks
