@@ -3,6 +3,7 @@ package dev.millrace.cluster.sinks;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.view.Change;
+import dev.millrace.cluster.view.Charges;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.NamePattern;
 import dev.millrace.cluster.view.Outcome;
@@ -42,8 +43,6 @@ final class PatternAttempt implements SinkRun, Poster.Owner {
     private static final int MOST_MOVES_AT_ONCE = 1_000;
     private static final long SURVEY_GAP_MS = 50;
     private static final long READ_AGAIN_MS = 1_000;
-    /** For a name that is watched, with its part in a subscription. */
-    private static final long NAME_BYTES = 600;
 
     private record Move(Submission.BranchMove move, Runnable then) {}
 
@@ -265,7 +264,8 @@ final class PatternAttempt implements SinkRun, Poster.Owner {
             rounds.proceed();
         }
         branches.proceed();
-        held.resize(closed ? 0 : NAME_BYTES * lookout.size() + branches.heldBytes() + rounds.heldBytes());
+        held.resize(
+                closed ? 0 : Charges.FOLLOWED_ALARM_BYTES * lookout.size() + branches.heldBytes() + rounds.heldBytes());
         if (isMoving || hasFailed || closed) {
             return;
         } else if (isLeaving && !courier.isPosting()) {

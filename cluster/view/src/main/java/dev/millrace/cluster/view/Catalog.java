@@ -69,6 +69,7 @@ public final class Catalog {
     private final NavigableMap<Long, Integer> patiences = new TreeMap<>();
 
     private int derivedEver;
+    private final AlarmCounts alarmCounts = new AlarmCounts(queries.values());
     private int liveQueryCount;
     private long queryVersion;
     private int liveAlarmCount;
@@ -441,6 +442,7 @@ public final class Catalog {
         charge(before, -1);
         liveQueryCount += countIfLive(query) - countIfLive(before);
         liveAlarmCount += countIfLiveAlarm(query) - countIfLiveAlarm(before);
+        alarmCounts.replace(before, query);
         String key = query.name().key();
         understudiesByKey.remove(key, before);
         if (!query.isUnderstudy()) {
@@ -463,6 +465,10 @@ public final class Catalog {
         if (life != null && life.retentionMs() < retentionMs) {
             put(life.withRetention(retentionMs));
         }
+    }
+
+    public AlarmCounts alarmCounts() {
+        return alarmCounts;
     }
 
     boolean hasAlarms() {

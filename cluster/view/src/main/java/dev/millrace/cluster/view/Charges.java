@@ -11,6 +11,9 @@ import java.util.List;
  * only with an edition.
  */
 public final class Charges {
+    /** On the node that runs a sink of many alarms, for each that it follows, with its part in a subscription. */
+    public static final long FOLLOWED_ALARM_BYTES = 600;
+
     /** What the plans in one instalment of a long request come to at least, unless it is the last. */
     public static final long SMALLEST_INSTALMENT_BYTES = 300_000;
 

@@ -159,7 +159,11 @@ public final class Registry {
     private Rights judge(
             Caller caller, List<Definition> statements, Draft draft, long roomBytes, boolean isInstalment) {
         statements.forEach(draft::add);
-        CatalogRoom.require(draft.steps(), view.catalog(), this, isInstalment ? CatalogRoom.UNLIMITED : roomBytes);
+        if (!isInstalment && roomBytes != CatalogRoom.UNLIMITED) {
+            CatalogRoom room = new CatalogRoom(view, this);
+            room.add(draft.steps());
+            room.require(roomBytes);
+        }
         Rights rights = new Rights(caller, view);
         rights.admit(draft.steps().stream().map(Draft.Step::change).toList());
         if (!isInstalment) {

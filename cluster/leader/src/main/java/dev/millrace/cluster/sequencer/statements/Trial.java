@@ -9,16 +9,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds whether {@link Registry#define} would refuse some statements, and changes nothing. Ticks may pass between any two of them. */
 final class Trial {
-    private final ClusterView view;
-    private final Registry registry;
     private final Rights rights;
     private final Draft draft;
-    private long neededBytes;
+    private final CatalogRoom room;
     private @Nullable MillraceException refusal;
 
     Trial(ClusterView view, Registry registry, Caller caller) {
-        this.view = view;
-        this.registry = registry;
+        room = new CatalogRoom(view, registry);
         rights = new Rights(caller, view);
         draft = new Draft(view, registry, view.time() + 1);
     }
@@ -29,7 +26,7 @@ final class Trial {
         }
         try {
             draft.add(definition);
-            neededBytes += CatalogRoom.neededFor(draft.steps(), view.catalog(), registry);
+            room.add(draft.steps());
             rights.admit(draft.steps().stream().map(Draft.Step::change).toList());
         } catch (MillraceException refused) {
             refusal = refused;
@@ -40,10 +37,10 @@ final class Trial {
 
     /** Null if all of them would be applied. */
     Outcome.@Nullable Refused finish(long roomBytes) {
-        MillraceException found =
-                refusal != null ? refusal : CatalogRoom.refusalOf(neededBytes, view.catalog(), registry, roomBytes);
+        MillraceException found = refusal;
         try {
             if (found == null) {
+                room.require(roomBytes);
                 draft.conclude(rights);
             }
         } catch (MillraceException refused) {
