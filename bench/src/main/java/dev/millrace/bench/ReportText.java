@@ -37,6 +37,17 @@ public final class ReportText {
         return out.text.toString();
     }
 
+    /** Only the delays and the totals, unless there is a failure to explain. */
+    public static String inBrief(Report report) {
+        if (!report.passed()) {
+            return of(report);
+        }
+        ReportText out = new ReportText();
+        out.delays(report);
+        out.totals(report);
+        return out.text.toString();
+    }
+
     private void delays(Report report) {
         line("%n%-22s %12s %7s %7s %7s %7s", "delay, ms", "samples", "p50", "p99", "p99.9", "max");
         report.delayMs().forEach(this::row);

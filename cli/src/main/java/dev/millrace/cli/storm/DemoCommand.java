@@ -68,7 +68,7 @@ public final class DemoCommand implements Callable<Integer> {
                     testbed.urls().get(0));
             report = testbed.run(settings);
         }
-        System.out.print(ReportText.of(report));
+        System.out.print(ReportText.inBrief(report));
         return report.passed() ? 0 : 1;
     }
 }
