@@ -52,12 +52,27 @@ These are from a VM that ran nothing else but a second storm's calm, on other co
 
 The last two columns are means over the storm, and so take in its slow end. While 30M/s got in, folding took 2.1 to 2.5 cores, or 72 to 82 ns a record.
 
+## The cliff is the disk
+
+On the quiet VM, intake fell to about 11M/s after 9 to 15 s in four runs of four, at 30 and 60M/s, with cores idle.
+
+| Run on that VM | Outcome |
+|---|---|
+| 25M/s | A second's p99 was 81 to 127 ms for 14 s, and then rose to 3,759. Copies then took 127 to 424 ms, and folds 67 to 125 |
+| 30M/s, with `--dir` in memory | It passed, with a worst 5 s of 224 ms on 6.1 cores. That shows the cause, and is no figure for a durable log |
+
+So the cores, the heap and credit are cleared. Each node writes 6.8 bytes for each record, and the three write 610 MB/s to their one disk at 30M/s. Why the disk then slows is not settled.
+
+| Suspect | For | Against |
+|---|---|---|
+| The disk allows a burst of about 4 GB, and then 230 MB/s | That fits the time of each fall, and 20M/s would meet it only after 22 s | Three plain synced writers held 612 MB/s for 30 s on a VM of that kind, though on another host |
+| Deleting segments, on ext4 with `discard` | A batch stays for 25 s. We had taken that to clear deletion, but the calm's 20 s count too, so it begins 5 s into the storm. On the shared VM at 60M/s, syncs went from about 20 ms to 40 to 90, just 25 s after the storm began | What is deleted by then is the calm's, and only a fifth as much. Three runs at 30M/s on the shared VM had no lasting fall |
+
+If it is deletion, the cure is to reuse segments' files. If it is the burst, a record would have to take 4.7 bytes, and its columns are already packed to their ranges. Neither was built.
+
 ## What is left
 
-- **30M/s does not pass.** With at most two workers, no spills and no early partials it ran at 130 to 173 ms from its third second to its eleventh. Its first two seconds took 559 and 399 ms.
-- **Intake fell to about 11M/s after 9 to 15 s in four runs of four on the quiet VM**, at 30 and 60M/s, with cores idle. On the shared VM it did not. Deletion is not the cause, since a batch stays until 25 s after it is written.
+- **30M/s has not passed on a disk.** On the shared VM the best of three runs held it with nearly 2 of the 8 cores idle, and missed only at its onset and in its cold start, with a worst 5 s of 367 ms. The others had 1,247 and, under a profiler, 5,727. At the onset the compilers take a core, and second workers begin cold.
 - **Full cores still rerun** 1.3 to 1.6M rows a second, or 6% of what they fold.
-- **Credit can hold a node well under its capacity.** Where ticks are slow, requests miss the target with copies and folds of only 30 ms each. Credit then fell to 2 MB, and 7M/s got in with a third of the cores idle or stolen.
 - **A busy worker can stay alone.** On full cores it gets about 0.65 of a core, credit lets in no more than that, and a second is called only at 0.7. So 25M/s got in while a tenth of the cores was idle.
-
-Two changes were written for the last two. One counts only the measured queues against credit, and the other counts a backlog as up to half of the load. Theft of 3 to 30% hid any effect in the two runs that they had, so neither was kept.
+- **Credit can hold a node well under its capacity,** where ticks are slow. [A change for that](credit-by-its-own-queues.md) was not kept.
