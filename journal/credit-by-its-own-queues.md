@@ -52,7 +52,8 @@ The patch as it stands passes the admission tests and 20 seeds of the simulator,
 | Counting the lesser of the measured wait and the explained one, for growth too | Where folds were slow and cost nothing, credit grew ninefold in a round. `CreditTest` caught it. Growth now counts the whole measured wait, or what it counted before if that is less |
 | Adding the age of the line's oldest request, in place of the request's own wait | A credit that grows empties the line for a moment, so every second second was still excused |
 | Learning nothing in such a hiccup | A line stands at each storm's onset, so credit could not grow in its first second. That second's p99 was 779 ms, and the next one's 1,127. A quick request now always teaches |
-| Counting a backlog as up to half of the load when the cores are full, so that a second worker joins sooner | Switched every 4 s at 60M/s, it showed nothing beyond the noise |
+| Counting a backlog as up to half of the load when the cores are full, so that a second worker joins sooner | Switched every 4 s at 60M/s, it showed nothing beyond the noise. The first row of the problem is from that run |
+| The usual priority for the folding threads | Switched every 2 s in the run with stolen cores, whose theft hid any effect. That run was ended before its answers were checked |
 
 ## What is left
 
