@@ -50,3 +50,4 @@ Each file records what was run on one build, and what it showed. The oldest come
 - [changed-tests-0.6.0-routing-and-engine](changed-tests-0.6.0-routing-and-engine.md): The same for the new routing, the sweep and the filter index
 - [benchmark-readings-0.6.0](benchmark-readings-0.6.0.md): An independent reading of `stolen-time` and the new mixes
 - [changed-tests-0.6.0-speed](changed-tests-0.6.0-speed.md): The same for the last work on speed, and for the checkers that were eased with it
+- [changed-tests-0.6.0-final](changed-tests-0.6.0-final.md): The same for the last fixes of 0.6.0, with a reading of their code
