@@ -25,7 +25,7 @@ Its first tests passed without it, since their requests were too small to outrun
 being held back for live data, and allowed it twice as much again. It now gives way only to a measured bound, and only once it has held nothing back for 3 s.
 
 To work a step in parts would need no refusals, and was the first plan. But an epoch's partials are combined across batches and say nothing of their order, so a fork would have to fold the log again for each span of stamps, or keep waiting panes on disk.
-Neither was built. One request that is too large by itself is [refused](one-request-stops-a-query.md). A file in a new leader's first 3 s can still stop such a query.
+Neither was built. One request that is too large by itself is [refused](one-request-stops-a-query.md).
 
 **Cost.** Such a stream's replays are slower, and each of its ticks has one more decision. The fix was shown only in the simulator.
 

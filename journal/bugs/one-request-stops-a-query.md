@@ -22,10 +22,15 @@ Nearly all requests skip the trial. Their stamps span under a second, or they wo
 A replay that is held back leaves the watermark standing for over a second, and `BacklogPace` then used its allowance for a wait in place of its bound on a second. That allowance divides the state by the rows of one delay, which in a replay are many.
 It now takes the lesser of the two.
 
+**A third.** A new leader bounded nothing for 3 s, so that it would not refuse a steady stream whose usual rows it had yet to see. An election in the middle of a file therefore stopped the query.
+It now spares only a second whose rows have moved the data on by under 2 s, which is the growth that any stream is allowed. It also trusts no report in that time. It had not seen the replay held back, so it took it for live data, and one report gave a row a cost of 0.
+The first try spared 3 s of data. Two requests then got in together, and the query was still stopped: a partial may take a quarter of the free memory for state, and that had fallen from 837 to 738 kB, for a request of 768.
+`SlowStartTest.norDoesOneThatANewLeaderMeets` failed before.
+
 **A mistake.** The first trial had no tables, and judged a query with a join by the most that it could take. A model that reviewed it had 180,000 rows refused for a sum with one group an hour, which 0.5.0 answers.
 The trial now joins the node's own copies, however far they have come.
 
 **What is left.** The connectors do not halve their requests. They stop with the error, and lose nothing that they have acknowledged. Theirs are at most 4 MiB, which a plain `INCREASE` has room for on a heap of 512 MiB.
-The entry node judges by its own heap, so nodes should have equal ones.
+The entry node judges by its own heap, so nodes should have equal ones. A trial keeps back a fifth of the room, and state that grows by more before the fold can still stop the query.
 
 **Tests.** `LargeHistoryTest`, and `LargeHistoryIngestTest` on a real node.

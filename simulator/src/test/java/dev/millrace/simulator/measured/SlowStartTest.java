@@ -11,6 +11,7 @@ import dev.millrace.simulator.fleet.Host;
 import dev.millrace.simulator.fleet.Shape;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -47,6 +48,25 @@ final class SlowStartTest {
         assertThat(taken).isEqualTo(25);
         assertThat(Desk.only(ResultLine.Window.class, desk.follow(new Cursor("q", 0L))))
                 .hasSizeGreaterThanOrEqualTo(seconds - 4);
+    }
+
+    @Test
+    void norDoesOneThatANewLeaderMeets() {
+        begin(INCREASE.formatted("") + " HAVING meter = 0");
+        long first = (desk.now() - 9 * DAY_MS) / 1000 * 1000;
+        String leader = desk.status().leader();
+        Map<Boolean, List<Host>> byLead = desk.fleet.hosts().stream()
+                .collect(Collectors.partitioningBy(host -> host.address().equals(leader)));
+        send(byLead.get(false).get(0), 20, 3000, row -> first + row / 3000 * 1000L);
+        desk.world.runFor(3_000);
+
+        byLead.get(true).get(0).machine().pause();
+        desk.world.runFor(4_000);
+        byLead.get(true).get(0).machine().resume();
+        desk.world.runFor(30_000);
+
+        assertThat(desk.status().stoppedQueries()).isEmpty();
+        assertThat(taken).isEqualTo(20);
     }
 
     @Test

@@ -62,9 +62,9 @@ final class SlowStart {
 
         long readThroughId = -1;
         long readVersion = -1;
-        long unboundedUntil;
+        long learnsUntil;
 
-        /** When it last offered more than was allowed. */
+        /** When it last offered more than was allowed, or may have under an earlier leader. */
         long pressedAt;
 
         /** The start of the present second, and the stream's next offset and newest stamp then. */
@@ -122,7 +122,7 @@ final class SlowStart {
             readQueries(streamId, ramp);
             // A replay that is held back may keep to the clock's pace, and be measured as if it were live.
             boolean isLeftToReports = isMeasured.test(streamId) && time - ramp.pressedAt > LEARNING_MS;
-            if (!ramp.queries.isEmpty() && time >= ramp.unboundedUntil && !isLeftToReports) {
+            if (!ramp.queries.isEmpty() && !mayBeUsual(streamId, ramp, time) && !isLeftToReports) {
                 long allowed = Math.max(fittingRows(ramp.queries.get(0)), liveRows(ramp));
                 if (ramp.offeredRows > allowed) {
                     ramp.pressedAt = time;
@@ -130,6 +130,11 @@ final class SlowStart {
                 }
             }
         });
+    }
+
+    /** Until it knows the stream's usual rows it takes any number, unless they run through the data's time as only history does. */
+    private boolean mayBeUsual(int streamId, Ramp ramp, long time) {
+        return time < ramp.learnsUntil && reachOfData.applyAsLong(streamId) - ramp.reach < BacklogPace.USUAL_SECONDS_IN_BURST * SECOND;
     }
 
     private boolean followsData(int streamId) {
@@ -142,8 +147,9 @@ final class SlowStart {
 
     private Ramp newRamp(int streamId) {
         Ramp ramp = new Ramp();
+        ramp.pressedAt = leadsSince;
         if (view.nextOffset(streamId) > 0) {
-            ramp.unboundedUntil = Math.max(leadsSince, view.rulesChangedAt(Level9.STREAMS_START_SLOWLY)) + LEARNING_MS;
+            ramp.learnsUntil = Math.max(leadsSince, view.rulesChangedAt(Level9.STREAMS_START_SLOWLY)) + LEARNING_MS;
         }
         return ramp;
     }
