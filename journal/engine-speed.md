@@ -148,3 +148,21 @@ What keeps the others over five times the storm, from profiles at the usual size
 
 The storm shares one lookup and one sum among ten matches. These have about one match for each record, so decoding and each distinct
 filter are spread over nothing.
+
+## Against 0.3.0
+
+The two engines took turns on one core of a busy 32-core VM, at seed 7 and 2M records a second.
+
+| Workload | Matches a record | ns a record | Of that, up to the partial | ns in 0.3.0 |
+|---|---|---|---|---|
+| `storm-15M` | 10.1 | 94 | 89 | 103 |
+| `usage` | 4.9 | 167 | 129 | 239 |
+| `assets` | 2.0 | 243 | 141 | 262 |
+| `latency` | 16.2 | 267 | 243 | 389 |
+| `fleet` | 2.3 | 341 | 317 | 418 |
+| `ticks` | 4.2 | 389 | 350 | 565 |
+| `web` | 2.1 | 406 | 379 | 935 |
+| `process` | 3.9 | 517 | 416 | 800 |
+| `payments` | 5.7 | 533 | 504 | 720 |
+| `drawn` | 3.7 | 687 | 623 | 1,073 |
+| `topics` | 3.4 | 719 | 681 | 933 |

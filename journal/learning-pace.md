@@ -46,7 +46,7 @@ With a fixed quarter, `new-shape` at 5M/s added 1,284 ms to the others' p99 in o
 which was more than there were. Once results were a second late, subscribers opened anew, and that kept the loops busy for 5 s. Hence the smaller share on full cores, which is about the old pace.
 
 That was not enough. In one run of each, `new-shape` added 434 ms with it and 152 at the old pace, and the new queries' own p99 was 3.6 s against 5.1. Haste pays only if the reply comes before the first windows end.
-So a request that would take over 0.6 s now goes no faster than the old pace. With that, one run of `query-burst` had a worst 5 s of 679 ms, and took all its load. `new-shape` was not run again. **Neither scenario passes.**
+So a request that would take over 0.6 s now goes no faster than the old pace. With that, one run of `query-burst` had a worst 5 s of 679 ms, and took all its load. [Later runs](mixes-on-a-cluster.md#the-calm) gave 779 ms, and 197 added by `new-shape`. **Neither scenario passes.**
 
 Registering 100,000 queries of `varied` on three idle nodes and 8 cores took 31.2 s before, and 25.0 s after, in one run of each. **The aim of 10 s is missed.** Compiling takes half, and eighteen graphs with their garbage take most of the CPU.
 

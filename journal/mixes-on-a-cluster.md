@@ -51,9 +51,45 @@ Figures are one thread's CPU time for 40,000 queries, with old and new side by s
 - **Searching the trie for 128 places at once** (`experiments/lock-step-parts.patch`): 9,327 ns against 9,098. I took the search for cache misses. It is 60 dependent steps for a record, and their instructions are the cost.
 - **Room for texts in equal parts** for all workers filled three quarters of the folds' share, which would have slowed every fork. The first worker now has a quarter, and each later one half as much. A quarter is also where a node stops being a shadow.
 
+## The calm
+
+These runs asked whether the drill and the turns pay, and why the calm fails. Each is a single run of three nodes on 8 cores of a VM whose other cores were overloaded, with a calm of 10 s at 40,000 records a second. No window was wrong or missing.
+*Stolen* is the time that all the VM's cores waited for the host during the run. *Wait* is `experiments/idle-workers-wait.patch`, and the `varied` runs had an earlier and stricter form of it.
+
+| Mix | Workers learn | The drill | The calm's worst 5 s, ms | The first fold, ms | Compilers; folding; collector, cores | Stolen, s |
+|---|---|---|---|---|---|---|
+| `varied` | In turn | Broad | 2,943 | Not noted | 1.88; 1.43; 0.48 | 11 |
+| `varied` | Wait | Broad | 1,895 | 831 | 1.58; 1.25; 0.35 | 1 |
+| `varied` | Wait | Narrow | 2,031 | 1,186 | 1.75; 1.19; 0.35 | 0 |
+| `utility` | In turn | Broad | 3,871 | 1,494 | 2.33; 2.00; 0.38 | 1 |
+| `utility` | Wait | Broad | 22,911 | 1,225 | 2.44; 1.97; 0.69 | 1 |
+| `utility` | Wait | Narrow | 22,783 | 843 | 2.47; 1.66; 0.35 | 75 |
+| `utility` | All at once | Narrow | 21,887 | 1,900 | 2.63; 1.59; 0.50 | 11 |
+
+**The drill and the turns stay.** Taking either back made no run better, and the broad drill left the compilers no more to do in the calm. That is weak evidence, and it does not prove that they pay.
+
+**The patch was not kept.** In a profile of `varied`, workers that nobody needed took 5% of all CPU in the first 20 s, by learning queries, and their graphs lengthened the collector's pauses. But no delay clearly gained, and folding took no less in `new-shape`.
+
+| At 5M/s | As it is | With the patch |
+|---|---|---|
+| `new-shape`: added to the others' p99, where 50 ms is allowed | 197 ms, with 7 s stolen | 300 ms, with 44 s |
+| `query-burst`: the worst 5 s | 779 ms, with 13 s | 683 ms, with 25 s |
+
+**No rate has passed with 40,000 such queries on 8 cores.** Three things fail the calm, and none follows the rate.
+
+- The fixed cost is about 6 cores. In a profile at 80,000 records a second, sweeping and writing partials took 12% of all CPU, merging 10%, closing 8%, the loop 24% and HTTP 20%. Each of those is flat. Cold code adds up to 2.5 cores of compilers.
+- The first rows wait for the index. In `varied`, the first review of the sweep is 35% of that work, and indexing folds that are about to leave the index is 28%. Both need rows, so neither can be done beforehand. I did not try made-up rows.
+- Credit multiplies that stall. It is halved for each 200 ms by which the shards are late, though fewer rows do not relieve a fixed cost. On a quiet machine, `varied` stayed 2 to 7 s late for all of a calm of 80,000 records a second,
+  and then took 400,000 with a p99 near 300 ms. This cause is by reading, and was not changed.
+
+The three runs of `utility` near 22 s began alike. A shard was 2.5 to 4.5 s late in the first second though no partial was, and almost no record got in for 5 s. The figure is probably the longest hold of the watermark, and not a queue. What the shard waited for was not found.
+
+With 10,000 queries of `varied` at 1M/s, one run on that VM failed too, with 1,119 ms in the calm and 979 in the storm. One with 5,000 fell far behind as other work took its cores, and was cut short.
+**On a quiet machine, one run with 10,000 passed the whole verdict,** with 255 ms in the calm and 140 in the storm, on 5.1 cores.
+
 ## What is left
 
 - The first block of a new index costs 120 to 250 ms even in compiled code: splitting leaves, reviewing checks, and trying plans for a sweep. No part is over a quarter. A cold node took 1.4 s over it.
 - In one run a request waited 1,019 ms for credit in a second whose folds took 48. The likely cause is that a block's fixed cost is counted against its rows. That was not traced.
 - The profile of `utility` is flat. A row has 40 keys, 25 routes, 9 leaves and 6 residuals, since each spelling of its site is a dimension, and measured time has an index of its own.
-- Windows have no rings. Alarms that share rows, a text in `FILTER`, and `INCREASE` under a `WHERE` on another column are still cliffs.
+- Windows have no rings. Alarms that share rows, a pattern in `FILTER`, a percentile beside a `FILTER`, and `INCREASE` under a `WHERE` on another column are still cliffs.

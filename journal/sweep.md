@@ -21,6 +21,13 @@ All figures are `EngineBenchmark`'s ns a record up to the partial, for seed 7 at
 A visit costs about 0.6 µs and a match 33 ns. What is left: states 410, grouping 370, tests 270, the alerts that stay in the index 300, arithmetic 220, sorting and gathering 200, writing partials 130.
 The prototype is still ahead because it fuses NULL into its values, skips the check for faults, and keeps its cells outside the tables.
 
+On three seeds, with the two engines side by side:
+
+| `varied`, ns a record up to the partial | Seed 7 | Seed 52 | Seed 3 |
+|---|---|---|---|
+| With the sweep | 2,150 | 2,680 | 2,290 |
+| With the index alone | 5,040 | 5,250 | 5,440 |
+
 **One definition.** Steps call `Arithmetic` and the `AggregateState`s. Whatever has no step is left to `Evaluator` as an expression, so every query can be swept. A condition on one text column is evaluated until it
 has met each of the column's first 62 texts, and is then a bit mask.
 

@@ -134,7 +134,8 @@ final class SlowStart {
 
     /** Until it knows the stream's usual rows it takes any number, unless they run through the data's time as only history does. */
     private boolean mayBeUsual(int streamId, Ramp ramp, long time) {
-        return time < ramp.learnsUntil && reachOfData.applyAsLong(streamId) - ramp.reach < BacklogPace.USUAL_SECONDS_IN_BURST * SECOND;
+        return time < ramp.learnsUntil
+                && reachOfData.applyAsLong(streamId) - ramp.reach < BacklogPace.USUAL_SECONDS_IN_BURST * SECOND;
     }
 
     private boolean followsData(int streamId) {
