@@ -60,13 +60,14 @@ Those limits hold only in a replay of 0.1.0's log, and that release has no `CUMU
 
 ## The last seeds of 0.6.0
 
-Of the 1,000 new seeds that were wanted, 224 were run, on a machine with several times as much work as cores. They are 16 or 32 from 817000 in each million up to 7817000: 176 at 042224fe, and 48 at a37062d4.
-Four fail, all on nodes that plan on under 1.3 MB. None showed a loss, a wrong answer or a missing mark, though the two that fail `Accounted` end before their results are checked.
+Of the 1,000 new seeds that were wanted, 255 were run, on a machine with several times as much work as cores. They are 28 to 39 from 817000 in each million up to 7817000: 176 at 042224fe, 48 at a37062d4, and 31 at 458515c9.
+Five fail, all on nodes that plan on under 1.4 MB. None showed a loss, a wrong answer or a missing mark, though the two that fail `Accounted` end before their results are checked.
 
 | Seed | Commit | Check | What was found |
 |---|---|---|---|
 | 7817010, 7817021 | 042224fe | `Accounted` | Both were traced to [K61](k61-sinks-pass-the-catalogs-share.md) |
 | 3817003 | 042224fe | `BarelyFlinches` | After a follower was killed, one query's windows came up to 1.5 s late. It was still in its backfill, which had begun 4 s before, and the check excuses only 1.5 s. No other query's window was over 0.5 s late, but for a newer backfill's. Why it took so long on 146 kB was not traced, and the check was left as it is |
 | 3817022 | a37062d4 | `Prompt` | A query whose backfill had just ended was still 15 s behind for one subscriber when the calm began, and caught up at about twice the clock's pace. A fresh subscriber on another node later read the same windows at once. Two founding shards were about 300 ms late too. Its nodes plan on 782 kB, as in [K60](k60-late-window-on-a-tiny-heap.md). It was traced no further |
+| 6817038 | 458515c9 | `Posted` | A sink of many sent one key's clear and raise twice, and left nothing out. Its post had hung, and 10 s later another node sent the alerts again without the raises of the other keys. [The manual](../../docs/sinks.md) allows that once those keys are shelved, which their later alerts suggest. The check knows a repeat only by equal alerts, so it is probably the check's mistake. The `SHELVE` itself was not looked for, and the check was left as it is |
 
 Seed 7000001 failed `Converges` after c368c617, and that was the workload's mistake. The view now notes a `SHELVE` for every sink, so the workload awaited a refresh from a sink of many that sends JSON, which has none.
