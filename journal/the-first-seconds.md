@@ -45,7 +45,7 @@ The third run above had both of the first two. Its busiest node was 80 to 98% bu
 | Trial | Outcome |
 |---|---|
 | A new producer seeks a better home only after 5 s | No gain was seen |
-| No shadows, third feeds or second feeds on one core | The same |
+| No shadows, third feeds or second feeds on one core | The same. On 24 nodes of the build before these changes, the calm had 555 ms with that and 439 without, in one run each. In both the first second waited for one node's fold, of 343 and 229 ms, which was not traced |
 | No traps in optimised code (`PerMethodTrapLimit=0`) | On the engine alone, one node's first second took 96 ms of CPU and not 120, against 55 later. The rest is work that is done once, such as growing tables. Too little for a flag on all code |
 
 ## A wrong guess: the probe was the fault
