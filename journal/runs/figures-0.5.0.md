@@ -5,7 +5,7 @@ Commits 71131938 and ac84ee23 ran alternately, three times each, on a quiet 32-c
 At 10 million records a second, the storm's worst 5 s were 271, 140 and 119 ms on 0.4.0, and 461, 151 and 146 ms on ac84ee23. The calm's were 527, 203 and 195 ms, against 615, 220 and 167. In the two pairs that passed, alerts were 10 and 23 ms slower, and acknowledgments 8 and 9 ms.
 The first pair failed on both sides, and by more on 0.5.0. Neither difference has been traced.
 
-With the leader of five nodes killed, 0.4.0's worst seconds were 651, 199 and 313 ms, and 399, 140 and 181 ms on its return. [Those of 0.5.0](../../docs/failures.md#one-node-of-five) were no worse.
+With the leader of five nodes killed, 0.4.0's worst seconds were 651, 199 and 313 ms, and 399, 140 and 181 ms on its return. [Those of 0.5.0](figures-0.6.0.md#one-node-of-five) were no worse.
 Pauses and large fleets, which [W63's fix](../bugs/w63-idle-nodes-stall-marked-late.md) slows, were not measured.
 
 The storm was run again in the same way for 5ff8f62c, and the manual of 0.5.0 has each run. It was about 10 ms slower and took 7% more CPU. Two of its three calms missed 300 ms, and none of 0.4.0's. That has not been traced.

@@ -38,6 +38,15 @@ A paired run shared the VM and its disk with another cluster, each with 16 cores
 | D | 06d058f1 | NDJSON, 4M, paired | 353149 | 383 | 285 | 133 | 5.5 | 69 | Failed |
 | D | 06d058f1 | `usage`, 3M, paired | 795466 | 663 | 519 | 237 | 5.9 | 156 | Failed |
 | D | 06d058f1 | `payments`, 1M, paired | 370981 | 339 | 675 | 114 | 5.1 | 156 | Failed |
+| E | d847bb18 | `stolen-time`, 24 nodes, 5M | 776343 | 361 | 297 | 76 | 14.7 | 13 | Failed |
+| E | d847bb18 | `slow-nodes`, 24 nodes, 5M | 314621 | 465 | 567 | 81 | 16.4 | 10 | Failed, marked |
+| E | d847bb18 | `pausing-nodes`, 24 nodes, 5M | 333005 | 393 | 281 | 105 | 15.9 | 8 | Failed |
+| E | d847bb18 | `new-shape`, 5M, paired | 533821 | 339 | 183 | 133 | 4.7 | 1 | Failed. It added 149 |
+| E | d847bb18 | `query-burst`, 5M, paired | 664309 | 465 | 277 | 198 | 4.5 | 1 | Failed |
+| E | d847bb18 | CSV, 4M, paired | 358488 | 185 | 154 | 50 | 5.1 | 1 | Passed |
+| E | d847bb18 | NDJSON, `--secure`, 4M, paired | 395605 | 491 | 329 | 164 | 6.2 | 1 | Failed |
+| E | d847bb18 | `assets`, 1M, paired | 271174 | 112 | 208 | 52 | 5.3 | 6 | Passed |
+| E | d847bb18 | `drawn`, 1M, paired | 268030 | 134 | 431 | 53 | 5.0 | 6 | Failed |
 
 The storm at 30M passed with its folders in memory and failed on disk, which points at the disk. But on D three plain synced writers kept up that storm's 610 MB/s for 30 s, so bandwidth alone is not shown to be the limit.
 
@@ -51,7 +60,10 @@ The figures are the worst second's, for results.
 | C | a14b620a | Measured time, 5 nodes on 10 cores, 2M, paired. The leader is killed | Not kept | 52,991 | 52,479 | 9.8 | 22.3M |
 | C | a14b620a | The same. The busiest entry is paused, three times | 411848 | 1,215, at first | 30,847 | 9.5 | 6.3M |
 | D | 06d058f1 | Measured time, 2M, a storm of 40 s. The leader is killed | 579488 | 575 | 37,375 | 6.8 | 10.7M |
+| E | d847bb18 | Arrival time, 5 nodes on 16 cores, 10M, a storm of 30 s. The leader is killed | 445638 | 335 | 150 | 8.3 | 0 |
+| E | d847bb18 | The same. The busiest entry is paused, three times | 569322 | 153; 226; 134 | 95; 120; 151 | 6.2 | 0 |
 
+The two runs on E passed, and the others failed. The storm's producers use every node, so it cannot time the loss of an unused one.
 Both runs on C were overloaded before their faults. On B the load ended 6 s after the restart, and the hold probably awaited producers that had stopped.
 
 ## The first version and Flink
@@ -64,6 +76,11 @@ Flink 2.3 ran the storm's queries as data, in one job on cores 24-31, with recor
 | B | The first version | 2M; 4M | 16,767; 12,095, on 7.3 and 7.7 cores (seeds 161680, 789133) |
 | B | Flink | 2M | A p99 of 3,918, on 7.8 cores |
 | B | Flink | 3M; 4M | It fell behind, and took 1.3M; 2.2M |
+| E | The first version | 0.15M; 0.3M | 335; 1,935, on 3.8 and 4.4 cores (seeds 412458, 563602) |
+| E | Flink | 1M | A p99 of 38, on 4.3 cores |
+| E | Flink | 2M | It fell behind, and took 1.2M |
+
+So the first version passed at no rate on these VMs. Before this project's first commit, the same Flink job held 3M on one Xeon machine and 1M on another.
 
 ## Earlier builds
 
@@ -142,3 +159,39 @@ One cluster of four-core VMs in 8 racks, with [three drivers](../../docs/benchma
 | `--shuffle` | 1,583, 907 | 828, 587 | 162, 115 |
 
 The three slow runs each stalled about 8 s into the storm, for a reason that is not known.
+
+### One node of five
+
+The nodes share 16 cores of a 32-core EPYC VM, and each fault lasts 4 s. A healthy second takes 70 to 110 ms.
+
+```sh
+./millrace bench storm --nodes 5 --cpus 0-15 --rate 1e7 --warmup 35 --seconds 24 --fault kill --fault-role leader
+./millrace bench storm --nodes 5 --cpus 0-15 --rate 1e7 --warmup 35 --seconds 40 --fault pause --fault-every 8
+```
+
+| Fault | While the node is away | On its return |
+|---|---|---|
+| The leader is killed, in three runs | 236, 202, 167 | 169, 133, 203 |
+| The leader is paused, once | 253 | 107 |
+| Another node is paused, nine times in two runs | 121 to 218, and once 377 | 88 to 138, and that once 353 |
+| Five pauses in a third run, while the host took much of the VM's time | 167 to 839 | 204 to 447 |
+
+The kills were measured on 0.5.0, and the other faults here on 0.4.0. Windows [wait for a silent node that producers use](../../docs/holds.md#what-begins-a-hold) for up to 0.35 s, which the figures for pauses do not include.
+
+Faults cost most just before a whole second, and where the other nodes have no cores to spare.
+
+Windows on `accepted_at` are [marked](../../docs/time.md#gaps) while the node is away, and for about as long again. With these 40,000 queries that is about 180,000 windows for each pause, and 550,000 for a kill and restart.
+
+### One site of three
+
+The sites are 5 ms apart, as a round trip, and each has one node. The three share 8 cores, and the storm has 2 million records a second. This is one run.
+
+```sh
+sudo experiments/three_sites.py --cpus 0-7 --driver-cpus 8-10 --link-cpu 11 --lose leader --rate 2e6 --warmup 20 --seconds 20
+```
+
+| When | Results | Acks |
+|---|---|---|
+| All three sites are up | 120 to 157 | 57 to 75 |
+| The three seconds after the leader's site is cut off | 509, 483, 433 | 179, 313, 96 |
+| Afterwards, on two sites | 146 to 229 | 67 to 104 |
