@@ -56,7 +56,10 @@ final class Eden {
      */
     void collectFullyUnless(BooleanSupplier givesUp) {
         byte[][] survivors = new byte[(int) (usage().getCommitted() / EDEN_FOR_A_SURVIVOR / PIECE_BYTES)][PIECE_BYTES];
-        collectUnless(givesUp);
-        Reference.reachabilityFence(survivors);
+        try {
+            collectUnless(givesUp);
+        } finally {
+            Reference.reachabilityFence(survivors);
+        }
     }
 }
