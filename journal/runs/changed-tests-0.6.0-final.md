@@ -1,6 +1,6 @@
 # Changed tests of 0.6.0: the last fixes
 
-This is an independent reading by a model, which wrote none of these changes and ran no test. It covers every test, check, benchmark and script that changed from 042224fe through 29aa5edf. No test was deleted.
+This is an independent reading by a model, which wrote none of these changes and ran no test. It covers every test, check, benchmark and script that changed from 042224fe through e1a07958. No test was deleted.
 
 ## Looser
 
@@ -23,7 +23,7 @@ This is an independent reading by a model, which wrote none of these changes and
 | `ExpiredLivesTest` | Each step must take all that are due, up to 1,000 |
 | `NodeMessageFuzzTest` | One record is left out by name, where a rule left out a whole kind |
 | The benchmark on measured time | A result is filed under its due time, so a fault's figures include the windows that waited for a watermark. No result leaves the bounded classes, and nothing changes on arrival time |
-| `ArchitectureTest`, `CountedOrToldTest`, `ReplacementsUnderAlarmsTest`, `SharedConstantsTest`, `backfills.test.js` | They gain cases or assertions, and lose none |
+| `ArchitectureTest`, `CountedOrToldTest`, `ReplacementsUnderAlarmsTest`, `SharedConstantsTest`, `SlowStartTest`, `backfills.test.js` | They gain cases or assertions, and lose none |
 
 ## As strict
 
@@ -46,3 +46,4 @@ The reading found no loss, wrong answer or break of an upgrade from 0.5.0. The c
 - **The followers' index** needs sorted and distinct ids. They are a map's keys, sorted, in 0.5.0 too.
 - **Premises and replaced sinks** change the log only from level 9. Before it there is no sink of many, so the catalog's new charge is 0 in a replay.
 - **The trial of a large request** contains only a lack of heap. Any other exception in it would stop the entry node, and a retry the next. No such input was found. It also keeps a fifth of the room spare, so it refuses some requests that 0.5.0 just managed. The changelog names the refusal.
+- **A new leader's first seconds** (f38fa477) now bound any second whose rows move the data on by 2 s. Live producers that catch up after a slow election may meet that bound too, and get 429. That can cost only time, and this reading did not measure it.
