@@ -99,3 +99,10 @@ as the only record of who is on time.
 
 Gone are `UnheldSilences`, the wait for a port that opens again, the five minutes of marks on every stream, the separate wait before any stream has had a record, and the vouching of idle nodes. At level 8, until the upgrade is finalized, the leader
 sends the same signs for all streams, and waits for a node that serves nobody until it refuses connections.
+
+## The storm on measured time, and a node's return
+
+On three nodes and 8 cores at 2 million records a second, the storm takes 6.8 cores on measured time, and about 3.2 on arrival time. When the killed leader returned, the cluster never caught up, and 10.7 million records were late, all in notices (seed 579488, at 06d058f1, on a quiet machine).
+
+The first guess was the benchmark's watermark of 1.4 s, which puts every window in the lane of 200 ms. A trial build with 2 s did no better on the same seed, on a busy machine: 6.9 cores, and 15.8 million late records.
+No one cause stood out. In its calm, windows took 1.2 cores, requests 0.8, folding 0.6, ticks 0.6 and the compilers 1.4. Why it does not recover was not traced. It is listed under D3, and has no test of its own.

@@ -8,6 +8,7 @@ import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.fleet.Dice;
 import dev.millrace.simulator.fleet.Fleet;
+import dev.millrace.simulator.fleet.Host;
 import dev.millrace.simulator.measured.SerialRun.Reading;
 import dev.millrace.simulator.measured.SerialRun.Sent;
 import java.nio.charset.StandardCharsets;
@@ -30,7 +31,13 @@ final class Feed {
     private static final long YEAR_MS = 365L * 86_400_000;
     private static final int MOST_UNANSWERED = 8;
 
-    record Span(long sentAt, long heardAt) {}
+    /** It has left a node once it has got through elsewhere, with no hole in its numbers, this long after that node last took a request. */
+    private static final long LEFT_AFTER_MS = 2_000;
+
+    private static final long UNREAD_AFTER_MS = 500;
+
+    /** @param layUnread whether it was kept waiting in vain by a node that this producer had left, and which thus did not serve it */
+    record Span(long sentAt, long heardAt, boolean layUnread) {}
 
     final String name;
     final boolean followsData;
@@ -42,6 +49,12 @@ final class Feed {
     private final Fleet fleet;
     private final Dice dice;
     private final Set<Long> unanswered = new TreeSet<>();
+    private final Map<String, Long> lastTakenAt = new TreeMap<>();
+    private final Set<Long> layUnread = new TreeSet<>();
+
+    /** When it sent the last request that was acknowledged while no earlier one was missing. */
+    private long unbrokenAt;
+
     private LongSupplier values;
     private long nextNumber;
     private long replayedTo = ReportedTimeFaultsTest.HISTORY;
@@ -114,12 +127,26 @@ final class Feed {
                 .map(row -> "{\"ts\":%s,\"k\":%d,\"v\":%d}\n".formatted(row.ts(), row.key(), row.value()))
                 .collect(Collectors.joining());
         Bytes body = Bytes.of(text.getBytes(StandardCharsets.UTF_8));
+        Host host = fleet.anyHost();
+        long sentAt = fleet.world().wallMs();
+        boolean hasLeft = unbrokenAt - lastTakenAt.getOrDefault(host.address(), 0L) > LEFT_AFTER_MS;
         fleet.call(
                 "ingest",
-                fleet.anyHost(),
+                host,
                 node -> node.ingest(name, RecordFormat.NDJSON, body, new ProducerNumber(name, number)),
-                ack -> onAck(number, rows, ack, first),
-                error -> fleet.world().after(100, () -> send(number, rows, first)));
+                ack -> {
+                    lastTakenAt.put(host.address(), fleet.world().wallMs());
+                    if (first == null && number == Collections.min(unanswered)) {
+                        unbrokenAt = sentAt;
+                    }
+                    onAck(number, rows, ack, first);
+                },
+                error -> {
+                    if (hasLeft && fleet.world().wallMs() - sentAt > UNREAD_AFTER_MS) {
+                        layUnread.add(number);
+                    }
+                    fleet.world().after(100, () -> send(number, rows, first));
+                });
     }
 
     private void onAck(long number, List<Reading> rows, Ack ack, @Nullable Ack first) {
@@ -132,7 +159,7 @@ final class Feed {
         sent.add(new Sent(rows, ack));
         spans.put(
                 new Sent(rows, ack),
-                new Span(firstSentAt.getOrDefault(number, 0L), fleet.world().wallMs()));
+                new Span(firstSentAt.getOrDefault(number, 0L), fleet.world().wallMs(), layUnread.contains(number)));
         if (dice.chance(0.1)) {
             fleet.world().after(dice.between(0, 400), () -> send(number, rows, ack));
         } else {

@@ -163,18 +163,40 @@ final class MeasuredAlarmSimulationTest {
                         && stamp < acceptedAt
                         && span.sentAt() <= stamp + SerialRun.DELAY_MS - MARGIN_MS
                         && serial.isLate(row, acceptedAt)) {
-                    for (String name : List.of("rare_", "low_")) {
-                        assertThat(linesOf(name + feed.name).higherEntry(stamp))
-                                .as("%s for %s, sent in %s", name, row, span)
-                                .matches(line -> line != null && line.getValue().gap && line.getValue().start <= stamp);
+                    if (span.layUnread()) {
+                        checkNoticed(feed, serial, row, acceptedAt);
+                    } else {
+                        checkMarked(feed, row, span, acceptedAt);
                     }
-                    assertThat(linesOf("band_" + feed.name)
-                                    .subMap(stamp, acceptedAt + 1001)
-                                    .values())
-                            .as("an alarm for %s, sent in %s", row, span)
-                            .anyMatch(Told::gap);
                 }
             }
+        }
+    }
+
+    private void checkMarked(Feed feed, Reading row, Feed.Span span, long acceptedAt) {
+        long stamp = Objects.requireNonNull(row.ts());
+        for (String name : List.of("rare_", "low_")) {
+            assertThat(linesOf(name + feed.name).higherEntry(stamp))
+                    .as("%s for %s, sent in %s", name, row, span)
+                    .matches(line -> line != null && line.getValue().gap && line.getValue().start <= stamp);
+        }
+        assertThat(linesOf("band_" + feed.name).subMap(stamp, acceptedAt + 1001).values())
+                .as("an alarm for %s, sent in %s", row, span)
+                .anyMatch(Told::gap);
+    }
+
+    /** No stream waits for a node that does not serve it. So each query that left the row out must say so, in the second in which it landed. */
+    private void checkNoticed(Feed feed, SerialRun serial, Reading row, long acceptedAt) {
+        long stamp = Objects.requireNonNull(row.ts());
+        long lastInWindow = stamp - stamp % WINDOW_MS + WINDOW_MS - 1;
+        List<String> names = new ArrayList<>(List.of("band_"));
+        if (serial.isLate(new Reading(lastInWindow, row.key(), row.value()), acceptedAt)) {
+            names.addAll(row.value() > 950 ? List.of("low_", "rare_") : List.of("low_"));
+        }
+        for (String name : names) {
+            assertThat(notices.get(name + feed.name + " at " + (acceptedAt - acceptedAt % 1_000 + 1_000)))
+                    .as("the notice of %s for %s", name, row)
+                    .matches(notice -> notice != null && notice.from() <= stamp && stamp < notice.to());
         }
     }
 

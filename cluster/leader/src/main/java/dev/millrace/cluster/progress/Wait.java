@@ -120,12 +120,15 @@ final class Wait {
             return Optional.empty();
         }
         long from = Math.min(last.from(), begunAt) - HoldRule.GRACE_MS;
+        // A request that was accepted sooner may have lain in the stall, ahead of one that never came.
+        long sentAfterStall = signAt + Patience.MOST_MS;
         boolean hasLanded = !awaited.isEmpty()
                 && last.from() >= begunAt - HoldRule.GRACE_MS
                 && unknownSignAt < from
                 && view.sourceLosses().lastOf(stream.id()).to() <= last.from()
                 && awaited.keySet().stream()
-                        .allMatch(sender -> producers.hasLandedAll(sender, from, signAt) && hasCaughtUp(sender));
+                        .allMatch(
+                                sender -> producers.hasLandedAll(sender, from, sentAfterStall) && hasCaughtUp(sender));
         return hasLanded ? Optional.of(landingOf(delays)) : Optional.empty();
     }
 

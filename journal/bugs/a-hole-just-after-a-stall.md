@@ -1,0 +1,21 @@
+# A window that held a stall was unmarked, though a numbered request never came
+
+**How it showed.** `LandedDelaysTest.orIfItsNumbersShowThatARequestNeverCame` failed after [a waking node began to report at once](a-starting-nodes-refusal-held-late.md). The rule that it broke is new in 0.6.0, so no release had the fault.
+
+**Cause.** A window that holds a whole stall is spared its mark if each producer has a request that was accepted at or after the stall's last sign, with no hole before it.
+A request that lay in the paused node is accepted as it wakes. Once the sign came no later than that, such a request was enough, and the hole behind it went unseen. Until then the sign had only happened to come later.
+
+**Fix.** The request must have been accepted over the longest patience, 0.5 s, after the last sign. One that was sent in the stall and accepted that late would itself have been a later sign. This can only add marks.
+
+| Also tried | Outcome |
+|---|---|
+| Report at once only from a node that is starting | Both failing tests pass, since their courses move back. It was rejected, since the fault would stay |
+| Let relays hold such reports as long as others | Only the second test below passes |
+
+## A second test, which asserted the old rule
+
+Seed 1 of `MeasuredAlarmSimulationTest` failed at the same commit, for a late row with no mark. Its producer draws a node for each attempt. It sent the row at 8.7 s to a node that had been cut off from all others since 4.5 s,
+and that kept it until 13.8 s, through a restart. The producer had got through elsewhere in between, so that node no longer served the stream, and the row was in a `late` notice.
+
+That is [the rule for a node that does not serve](../../docs/time.md#what-you-get), and the test still demanded a mark from any node. It now demands the notice where a request was kept for over 0.5 s by a node that the producer had left, and the mark everywhere else.
+The producer judges that from its own replies: it has left a node once it has got through, with no hole, over 2 s after that node last took a request. The seed and the workload are the same, and seeds 1 to 12 pass.
