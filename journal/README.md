@@ -11,6 +11,7 @@ Each file here records one design decision: the problem, what was tried and meas
 - [client-retries](client-retries.md): The client hedges early, and bounds its connections
 - [column-encoding](column-encoding.md): Every column is a run of bit-packed integers
 - [credit](credit.md): One admission rule, by credit
+- [credit-by-its-own-queues](credit-by-its-own-queues.md): Credit by a node's own queues, which was tried and not kept
 - [log-group-commit](log-group-commit.md): How long a request waits for its batch
 - [log-repair-and-retention](log-repair-and-retention.md): Each node audits its own disk
 - [disk-account](disk-account.md): The disk account
@@ -40,6 +41,7 @@ Each file here records one design decision: the problem, what was tried and meas
 - [epochs-and-coverage](epochs-and-coverage.md): Fixed epochs for coverage, and spares that may hold many batches
 - [placing-by-backlog](placing-by-backlog.md): Where window state lives
 - [the-quickest-answers](the-quickest-answers.md): Ticks, windows and delivery on hosts that lose time
+- [the-first-seconds](the-first-seconds.md): The first seconds on one-core nodes
 - [large-clusters](large-clusters.md): What grows with the number of nodes
 - [reserves](reserves.md): Reserves: 1,000 nodes on one box
 - [slow-hosts-on-one-machine](slow-hosts-on-one-machine.md): Stolen time on one machine, and the trace of slow seconds
@@ -151,6 +153,7 @@ Each file here records one design decision: the problem, what was tried and meas
 - [witness-in-place](witness-in-place.md): Lengthening the witness in place
 - [backup](backup.md): Online backup, restore and standby
 - [upgrades](upgrades.md): Upgrades: handing over, resting, and folders that must open
+- [named-rules](named-rules.md): Editions' rules have names
 - [one-level](one-level.md): One level
 
 ## Interfaces and connectors

@@ -14,6 +14,7 @@ Each file records what was run on one build, and what it showed. The oldest come
 - [three-hundred-machines](three-hundred-machines.md): The brief's 300 machines
 - [figures-0.5.0](figures-0.5.0.md): What the fixes of 0.5.0 cost
 - [figures-0.6.0](figures-0.6.0.md): The runs behind release 0.6.0's figures
+- [rival-routers](rival-routers.md): The rival routers
 - [cost-of-the-fixes-0.6.0](cost-of-the-fixes-0.6.0.md): The storm with and without the fixes of 0.6.0
 
 ## Promise checks
@@ -37,6 +38,8 @@ Each file records what was run on one build, and what it showed. The oldest come
 - [promise-check-0.6.0](promise-check-0.6.0.md): A promise check of 0.6.0, with sick machines and a roll from 0.5.0
 - [promise-check-0.6.0-routing](promise-check-0.6.0-routing.md): A second, of the races, the one route for partials and the new engine
 - [promise-check-0.6.0-speed](promise-check-0.6.0-speed.md): A third, of the last work on speed, sinks of many alarms and tables that change
+- [bug-scripts-0.6.0](bug-scripts-0.6.0.md): The outside bug scripts, run against 0.6.0
+- [promise-check-0.6.0-final](promise-check-0.6.0-final.md): The last promise check of 0.6.0
 
 ## Readings of changed tests
 
