@@ -47,3 +47,24 @@ The reading found no loss, wrong answer or break of an upgrade from 0.5.0. The c
 - **Premises and replaced sinks** change the log only from level 9. Before it there is no sink of many, so the catalog's new charge is 0 in a replay.
 - **The trial of a large request** contains only a lack of heap. Any other exception in it would stop the entry node, and a retry the next. No such input was found. It also keeps a fifth of the room spare, so it refuses some requests that 0.5.0 just managed. The changelog names the refusal.
 - **A new leader's first seconds** (f38fa477) now bound any second whose rows move the data on by 2 s. Live producers that catch up after a slow election may meet that bound too, and get 429. That can cost only time, and this reading did not measure it.
+
+## A hole just after a stall (308470bc)
+
+This too is a model's reading, with no test run.
+
+**The fix in `Wait.landing` only adds marks and closes the case that was found, but not its whole kind.** It takes a late acceptance as proof of a late sending, and a retry breaks that.
+Say that requests 10 and 11 are sent in a stall and fail. Request 10 is retried at a healthy node 1 s after the last sign, as the manual allows, which is no new sign. Request 11 never comes, and 12 and later ones come with fresh stamps.
+Then 10 satisfies `hasLandedAll` and 12 satisfies `hasCaughtUp`, so the window is unmarked, unless the hole has already become too old to fill. The stall's notice is still given.
+The exact rule is that the request with the fresh stamps must itself follow no hole. To demand no hole up to the producer's highest number would do too.
+
+**The new check in `MeasuredAlarmSimulationTest` is of the kind that promise 9 allows, but is looser than the contract and the manual.** The seeds, workload and dice are the same, since `anyHost` is still drawn once for each attempt, in the same order. The demand for the notice is sound. But `Feed` can excuse a mark that is owed, in these ways:
+
+| It is looser because | What would be as strict |
+|---|---|
+| Only an acknowledgement counts as serving | Also count each refusal, and each request that the node took without a reply |
+| Any failure after 0.5 s counts as lying unread, even a refusal by a node that can reach the leader | Excuse only a request that the node had not read, or one at a node that could not reach the leader |
+| The request that gets through elsewhere may be late | Demand that it was on time |
+| A producer has left after a flat 2 s, though this one takes several nodes in turn | Also demand twice its longest earlier stay away from that node, unless the node has refused connections |
+| One such attempt excuses the request, whatever its other attempts met | Demand the mark if any attempt went on time to a serving node and was held up there |
+
+Whether seed 1 passes the stricter check is not known.
