@@ -5,10 +5,11 @@
 **Cause.** A window that holds a whole stall is spared its mark if each producer has a request that was accepted at or after the stall's last sign, with no hole before it.
 A request that lay in the paused node is accepted as it wakes. Once the sign came no later than that, such a request was enough, and the hole behind it went unseen. Until then the sign had only happened to come later.
 
-**Fix.** The request must have been accepted over the longest patience, 0.5 s, after the last sign. One that was sent in the stall and accepted that late would itself have been a later sign. This can only add marks.
+**Fix.** The producer's numbers must have no hole at all since before the stall. It must also have a fresh request that was accepted over the longest patience, 0.5 s, after the last sign, and so was sent after the stall. This can only add marks.
 
 | Also tried | Outcome |
 |---|---|
+| Ask only that some request with no hole before it came 0.5 s after the sign | It passed the test. An independent reader saw that a late retry of the request before the hole would satisfy it, and `orIfOneIsRetriedLaterAndTheNextNeverComes` then failed on it |
 | Report at once only from a node that is starting | Both failing tests pass, since their courses move back. It was rejected, since the fault would stay |
 | Let relays hold such reports as long as others | Only the second test below passes |
 
@@ -17,5 +18,7 @@ A request that lay in the paused node is accepted as it wakes. Once the sign cam
 Seed 1 of `MeasuredAlarmSimulationTest` failed at the same commit, for a late row with no mark. Its producer draws a node for each attempt. It sent the row at 8.7 s to a node that had been cut off from all others since 4.5 s,
 and that kept it until 13.8 s, through a restart. The producer had got through elsewhere in between, so that node no longer served the stream, and the row was in a `late` notice.
 
-That is [the rule for a node that does not serve](../../docs/time.md#what-you-get), and the test still demanded a mark from any node. It now demands the notice where a request was kept for over 0.5 s by a node that the producer had left, and the mark everywhere else.
-The producer judges that from its own replies: it has left a node once it has got through, with no hole, over 2 s after that node last took a request. The seed and the workload are the same, and seeds 1 to 12 pass.
+That is [the rule for a node that does not serve](../../docs/time.md#what-you-get), and the test still demanded a mark from any node. The first replacement excused any request that a node kept for 0.5 s, once the producer had been elsewhere for 2 s. [The reader](../runs/changed-tests-0.6.0-final.md) found that looser than the contract, in five ways.
+
+It now demands the notice only if every attempt that could have been in time went to a node that was cut off both ways, and that the producer had left. Everywhere else it demands the mark.
+The producer has left a node once it has got through elsewhere, promptly and with no hole, for over 2 s and twice its longest earlier absence. Refusals and lost replies count as use of a node. The seed and the workload are the same, and seeds 1 to 12 pass.

@@ -135,6 +135,14 @@ public final class FakeNetwork {
                         .allMatch(from -> from.equals(address) || cutLinks.contains(new Link(from, address)));
     }
 
+    /** Whether every link from this machine is cut. */
+    public boolean isMute(String address) {
+        return !cutLinks.isEmpty()
+                && world.machines().stream()
+                        .map(Machine::address)
+                        .allMatch(to -> to.equals(address) || cutLinks.contains(new Link(address, to)));
+    }
+
     boolean connects(String one, String other) {
         return !cutLinks.contains(new Link(one, other)) && !cutLinks.contains(new Link(other, one));
     }

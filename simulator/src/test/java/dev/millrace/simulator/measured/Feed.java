@@ -31,13 +31,17 @@ final class Feed {
     private static final long YEAR_MS = 365L * 86_400_000;
     private static final int MOST_UNANSWERED = 8;
 
-    /** It has left a node once it has got through elsewhere, with no hole in its numbers, this long after that node last took a request. */
+    /** A request that is acknowledged this soon after its first sending is on time. */
+    private static final long PROMPT_MS = 150;
+
+    /** The least time for which it must have got through elsewhere, to have left a node. */
     private static final long LEFT_AFTER_MS = 2_000;
 
-    private static final long UNREAD_AFTER_MS = 500;
-
-    /** @param layUnread whether it was kept waiting in vain by a node that this producer had left, and which thus did not serve it */
+    /** @param layUnread whether each attempt that could have been in time went to a node that was cut off, and that this producer had left */
     record Span(long sentAt, long heardAt, boolean layUnread) {}
+
+    /** When a node that others could hear last had a request, and the longest pause between two such. */
+    private record Use(long at, long longestPauseMs) {}
 
     final String name;
     final boolean followsData;
@@ -49,10 +53,10 @@ final class Feed {
     private final Fleet fleet;
     private final Dice dice;
     private final Set<Long> unanswered = new TreeSet<>();
-    private final Map<String, Long> lastTakenAt = new TreeMap<>();
-    private final Set<Long> layUnread = new TreeSet<>();
+    private final Map<String, Use> uses = new TreeMap<>();
+    private final Map<Long, Boolean> layUnread = new TreeMap<>();
 
-    /** When it sent the last request that was acknowledged while no earlier one was missing. */
+    /** When it sent the last request that was acknowledged promptly, while no earlier one was missing. */
     private long unbrokenAt;
 
     private LongSupplier values;
@@ -129,24 +133,52 @@ final class Feed {
         Bytes body = Bytes.of(text.getBytes(StandardCharsets.UTF_8));
         Host host = fleet.anyHost();
         long sentAt = fleet.world().wallMs();
-        boolean hasLeft = unbrokenAt - lastTakenAt.getOrDefault(host.address(), 0L) > LEFT_AFTER_MS;
+        long sinceFirstMs = sentAt - firstSentAt.getOrDefault(number, 0L);
+        boolean isUnserved = isCutOff(host) && hasLeft(host);
         fleet.call(
                 "ingest",
                 host,
                 node -> node.ingest(name, RecordFormat.NDJSON, body, new ProducerNumber(name, number)),
                 ack -> {
-                    lastTakenAt.put(host.address(), fleet.world().wallMs());
-                    if (first == null && number == Collections.min(unanswered)) {
+                    noteUse(host);
+                    long tookMs = sinceFirstMs + fleet.world().wallMs() - sentAt;
+                    if (first == null && number == Collections.min(unanswered) && tookMs <= PROMPT_MS) {
                         unbrokenAt = sentAt;
                     }
+                    noteAttempt(number, sinceFirstMs, false);
                     onAck(number, rows, ack, first);
                 },
                 error -> {
-                    if (hasLeft && fleet.world().wallMs() - sentAt > UNREAD_AFTER_MS) {
-                        layUnread.add(number);
+                    if (!isCutOff(host)) {
+                        noteUse(host);
                     }
+                    noteAttempt(number, sinceFirstMs, isUnserved && isCutOff(host));
                     fleet.world().after(100, () -> send(number, rows, first));
                 });
+    }
+
+    private boolean isCutOff(Host host) {
+        return fleet.world().network().isDeaf(host.address())
+                && fleet.world().network().isMute(host.address());
+    }
+
+    private boolean hasLeft(Host host) {
+        Use use = uses.get(host.address());
+        return use == null || unbrokenAt - use.at > Math.max(LEFT_AFTER_MS, 2 * use.longestPauseMs);
+    }
+
+    private void noteUse(Host host) {
+        long now = fleet.world().wallMs();
+        uses.merge(
+                host.address(),
+                new Use(now, 0),
+                (last, unused) -> new Use(now, Math.max(last.longestPauseMs, now - last.at)));
+    }
+
+    private void noteAttempt(long number, long sinceFirstMs, boolean wasUnserved) {
+        if (sinceFirstMs <= SerialRun.DELAY_MS) {
+            layUnread.merge(number, wasUnserved, Boolean::logicalAnd);
+        }
     }
 
     private void onAck(long number, List<Reading> rows, Ack ack, @Nullable Ack first) {
@@ -159,7 +191,10 @@ final class Feed {
         sent.add(new Sent(rows, ack));
         spans.put(
                 new Sent(rows, ack),
-                new Span(firstSentAt.getOrDefault(number, 0L), fleet.world().wallMs(), layUnread.contains(number)));
+                new Span(
+                        firstSentAt.getOrDefault(number, 0L),
+                        fleet.world().wallMs(),
+                        layUnread.getOrDefault(number, false)));
         if (dice.chance(0.1)) {
             fleet.world().after(dice.between(0, 400), () -> send(number, rows, ack));
         } else {

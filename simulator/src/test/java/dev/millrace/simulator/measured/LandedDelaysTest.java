@@ -11,6 +11,7 @@ import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.check.Repeatable;
 import dev.millrace.simulator.fleet.Host;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -82,6 +83,25 @@ final class LandedDelaysTest {
     }
 
     @Test
+    void orIfOneIsRetriedLaterAndTheNextNeverComes() {
+        List<ProducerNumber> failed = new ArrayList<>();
+        begin(
+                100,
+                sequence -> {
+                    ProducerNumber number = new ProducerNumber("meter", sequence);
+                    boolean fails = entry.machine().isPaused() && failed.size() < 2;
+                    if (fails) {
+                        failed.add(number);
+                    }
+                    return fails ? null : number;
+                },
+                true);
+        desk.world.after(2_000, () -> send(failed.get(0)));
+        pause();
+        assertEveryOverlapIsMarked("total");
+    }
+
+    @Test
     void orIfItsStampsShowThatItIsStillBehind() {
         begin(100, number -> new ProducerNumber("meter", number), false);
         desk.world.after(600, () -> behindMs = 600);
@@ -131,18 +151,17 @@ final class LandedDelaysTest {
         begunAt = desk.now();
         desk.world.every(periodMs, () -> {
             ProducerNumber number = numbers.apply(sent[0]++);
-            Bytes row =
-                    Bytes.of(("{\"kw\":1,\"ts\":" + (desk.now() - behindMs) + "}").getBytes(StandardCharsets.UTF_8));
             if (number != null || !dropsUnnumbered) {
-                desk.fleet.call(
-                        "ingest",
-                        entry,
-                        node -> node.ingest("s", RecordFormat.NDJSON, row, number),
-                        ack -> {},
-                        error -> {});
+                send(number);
             }
         });
         desk.world.runFor(21_300);
+    }
+
+    private void send(@Nullable ProducerNumber number) {
+        Bytes row = Bytes.of(("{\"kw\":1,\"ts\":" + (desk.now() - behindMs) + "}").getBytes(StandardCharsets.UTF_8));
+        desk.fleet.call(
+                "ingest", entry, node -> node.ingest("s", RecordFormat.NDJSON, row, number), ack -> {}, error -> {});
     }
 
     private void pause() {

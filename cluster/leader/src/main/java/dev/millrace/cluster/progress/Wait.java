@@ -120,23 +120,23 @@ final class Wait {
             return Optional.empty();
         }
         long from = Math.min(last.from(), begunAt) - HoldRule.GRACE_MS;
-        // A request that was accepted sooner may have lain in the stall, ahead of one that never came.
-        long sentAfterStall = signAt + Patience.MOST_MS;
         boolean hasLanded = !awaited.isEmpty()
                 && last.from() >= begunAt - HoldRule.GRACE_MS
                 && unknownSignAt < from
                 && view.sourceLosses().lastOf(stream.id()).to() <= last.from()
                 && awaited.keySet().stream()
-                        .allMatch(
-                                sender -> producers.hasLandedAll(sender, from, sentAfterStall) && hasCaughtUp(sender));
+                        .allMatch(sender -> producers.hasLandedAll(sender, from) && hasCaughtUp(sender));
         return hasLanded ? Optional.of(landingOf(delays)) : Optional.empty();
     }
 
-    /** Numbers show nothing of rows that a producer has yet to send. Only fresh stamps do, so a stream with no watermark never qualifies. */
+    /**
+     * Numbers show nothing of rows that a producer has yet to send. Only fresh stamps do, so a stream with no watermark never qualifies. A request
+     * that was accepted just after the last sign may have lain in the stall, ahead of others that never came.
+     */
     private boolean hasCaughtUp(Sender sender) {
         return producers
                 .lastOnTime(sender)
-                .filter(last -> last.at() >= signAt && last.at() - last.stamp() <= Patience.STALL_MS)
+                .filter(last -> last.at() >= signAt + Patience.MOST_MS && last.at() - last.stamp() <= Patience.STALL_MS)
                 .isPresent();
     }
 

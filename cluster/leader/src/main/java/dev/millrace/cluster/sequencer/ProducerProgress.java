@@ -23,9 +23,9 @@ public final class ProducerProgress {
         return numbers.unbrokenAt(sender.producer(), holesFrom);
     }
 
-    /** Whether all that the producer sent between these times is in the log. */
-    public boolean hasLandedAll(Sender sender, long from, long through) {
-        return unbrokenAt(sender, from) >= through && !numbers.hasSkippedSince(sender.producer(), from);
+    /** Whether all that the producer has sent since then is in the log, up to its highest number there. */
+    public boolean hasLandedAll(Sender sender, long from) {
+        return numbers.isUnbroken(sender.producer(), from) && !numbers.hasSkippedSince(sender.producer(), from);
     }
 
     /** Only for a stream with a watermark. */

@@ -117,6 +117,12 @@ public final class ProducerTable {
             return entries[before(first) + SEQUENCE];
         }
 
+        /** @param left how much of the entries is at or before this one */
+        private boolean followsHole(int at, int left) {
+            long previous = left > WIDTH ? entries[before(at) + SEQUENCE] : forgottenThrough;
+            return previous + 1 != entries[at + SEQUENCE];
+        }
+
         private int before(int at) {
             return (at == 0 ? entries.length : at) - WIDTH;
         }
@@ -252,15 +258,35 @@ public final class ProducerTable {
             for (int left = entries.length; left > 0; left -= WIDTH) {
                 at = producer.before(at);
                 long acceptedAt = entries[at + ACCEPTED_AT];
-                long previous = left > WIDTH ? entries[producer.before(at) + SEQUENCE] : producer.forgottenThrough;
                 unbrokenAt = unbrokenAt == 0 ? acceptedAt : unbrokenAt;
                 if (acceptedAt > 0 && acceptedAt < holesFrom) {
                     break;
                 }
-                unbrokenAt = previous + 1 == entries[at + SEQUENCE] ? unbrokenAt : 0;
+                unbrokenAt = producer.followsHole(at, left) ? 0 : unbrokenAt;
             }
         }
         return unbrokenAt;
+    }
+
+    /** Whether the producer's highest request follows no hole. Holes count as for {@link #unbrokenAt}. */
+    public boolean isUnbroken(long idHash, long holesFrom) {
+        Producer producer = byHash.get(idHash);
+        if (producer == null) {
+            return false;
+        }
+        long[] entries = producer.entries;
+        int at = producer.first;
+        for (int left = entries.length; left > 0; left -= WIDTH) {
+            at = producer.before(at);
+            long acceptedAt = entries[at + ACCEPTED_AT];
+            if (acceptedAt > 0 && acceptedAt < holesFrom) {
+                return true;
+            }
+            if (producer.followsHole(at, left)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Whether the producer has since then gone on without some request for good. */
