@@ -68,3 +68,14 @@ The exact rule is that the request with the fresh stamps must itself follow no h
 | One such attempt excuses the request, whatever its other attempts met | Demand the mark if any attempt went on time to a serving node and was held up there |
 
 Whether seed 1 passes the stricter check is not known.
+
+**The second fix (8b6f07c8) closes the case of the late retry, by another model's reading with no test run.** A fresh request after the stall has a higher number than any that was sent in it, so the hole is seen, or was noted as it became too old.
+A window can still go unmarked in three narrow ways, none of them reproduced. The stall's notice is given in each.
+
+- The producer is not awaited, because the lost request was its first at that node, which served the stream for another. Its hole is never looked at. The manual says as much, but promise 9 does not.
+- The producer's clock runs ahead, so a late retry looks fresh, and no higher number has come by the end of the wait.
+- `trimTo` drops the producer's entries for want of room, without noting a hole among them. `isUnbroken` is true for no entries, where the old test was false, so here the fix can remove a mark.
+
+**The check now meets four of the five demands above, and part of the first. So it is nearly as strict as the manual, and a little looser than promise 9.** A failure at a node that is cut off by then never counts as use of it.
+So the check misses a request that the node took just before the cut. It also excuses a node that refuses while it is cut off, which `docs/time.md` allows, though the contract says that a refusal makes a node serve.
+The cut is looked at only when an attempt is sent and when it fails. The seeds, workload and dice are the same, since the new code draws nothing and schedules nothing.
