@@ -22,3 +22,8 @@ That is [the rule for a node that does not serve](../../docs/time.md#what-you-ge
 
 It now demands the notice only if every attempt that could have been in time went to a node that was cut off both ways, and that the producer had left. Everywhere else it demands the mark.
 The producer has left a node once it has got through elsewhere, promptly and with no hole, for over 2 s and twice its longest earlier absence. Refusals and lost replies count as use of a node. The seed and the workload are the same, and seeds 1 to 12 pass.
+
+## What is left
+
+A second reading found that a producer whose numbers had all been trimmed for memory passed as having no hole. It no longer does, and that has no test. Two narrow cases remain, and each still gets the stall's notice.
+A request that never comes may have been its producer's first at that node, so that nobody awaits the producer. Or a fast clock may make a late retry look fresh, with no higher number after it.

@@ -268,10 +268,10 @@ public final class ProducerTable {
         return unbrokenAt;
     }
 
-    /** Whether the producer's highest request follows no hole. Holes count as for {@link #unbrokenAt}. */
+    /** Whether the producer's highest request is known to follow no hole. Holes count as for {@link #unbrokenAt}. */
     public boolean isUnbroken(long idHash, long holesFrom) {
         Producer producer = byHash.get(idHash);
-        if (producer == null) {
+        if (producer == null || producer.entries.length == 0) {
             return false;
         }
         long[] entries = producer.entries;
