@@ -23,7 +23,7 @@ The questions for the VMs were these. Does the new routing keep every record and
 | The storm, in a roll forward, back and forward | 085a1cd3, 690016 | 3 VMs of four cores, with the default warm-up. 200,000 records a second | 1,745,902 windows right. **Results were up to 13.4 s late**: see E |
 | `promises roll`, at that rate | 042224fe, 589788 | 3 local, on quiet cores, with no warm-up | 1,081,624 windows right. **`no_long_stall` failed**, at 18 s: see E. A first try, seed 172311, ended when a starved 0.5.0 node did not give its level |
 | The mix `utility` for 61 minutes, with 4,000 queries | 042224fe, 690001 | 3 local. 24 kills | 183 million records and 2,688,835 windows. **Two were called wrong and two missing**: see F. It failed on delay too |
-| The outside check, meant for an hour | 042224fe, 690002 | 5 local. 26 faults, of which 12 lost, rolled back or damaged a disk | It ended after 17 minutes. **P37, P21 and P28 failed**: see G |
+| The outside check, meant for an hour | 042224fe, 690002 | 5 local. 25 faults, of which 11 lost, rolled back or damaged a disk | It ended after 17 minutes. **P37, P21 and P28 failed**: see G |
 <!-- hour -->
 | The outside check | 4ec3dcfc, 690003 | 12 local. Stolen time, a cut-off and kills | **P26 and P85 failed**, by the known [W61](../bugs/w61-last-notice-after-the-end.md). A first try at 042224fe ended for want of `nft` |
 | The same | 4ec3dcfc, 690021 and 690022 | 3 and 5 local. Kills and pauses | **Both failed P26 and P85** by W61, and **P36** with stalls of 5.0 to 6.2 s. The first also **failed P28**, with a silence of 2.5 s. The load average was about 125 |
