@@ -3,7 +3,7 @@
 A model that wrote none of the product recorded what clients sent and got back while nodes failed under load, and judged the record against [the promises](../../promises/PROMISES.md).
 That list now has this release's as P123 to P137. No earlier check of this release had more than seven nodes, real power cuts or an hour's run.
 
-It had two rounds. The second began on e1a07958, and part of it was repeated on 308470bc, which adds [one fix](../bugs/a-hole-just-after-a-stall.md). **Two later changes of the product, 8b6f07c8 and 1a714caa, were in none of these runs.** Both concern when a window is spared its mark. **VMs** are separate virtual machines in three racks, joined by tunnels, with two cores each unless the row says otherwise. A power cut there drops every write that was not synced.
+It had two rounds. The second began on e1a07958, and part of it was repeated on 308470bc, which adds [one fix](../bugs/a-hole-just-after-a-stall.md). The final code, 1a714caa, mends that fix. Only the outside check and the promise checker ran on it, on one machine. **VMs** are separate virtual machines in three racks, joined by tunnels, with two cores each unless the row says otherwise. A power cut there drops every write that was not synced.
 **Local** runs of the first round shared 18 cores with three to eight times as much work, so they say nothing of delay.
 
 The questions for the VMs were these. Does the new routing keep every record and window where it races and relays by its own thresholds, through power cuts and faults that last? Does a cluster that is half 0.5.0? How late are results in a roll?
@@ -25,15 +25,17 @@ No run lost or repeated an acknowledged record. No value was shown to be wrong, 
 | Not our delay | Kept by the contract's words, with one failed check **open** | See K |
 | Told | Kept, with [W61](../bugs/w61-last-notice-after-the-end.md) | Every row counted or was in a notice. Some `lost` lines were needless: see D and J |
 
-**The outside check did not pass on five new seeds.** Four of five passed on each of the two commits. **No roll kept results within 1 s**, though every answer was right.
+**The outside check passed five new seeds of five on 1a714caa,** and four of five on each of the two commits before. Nothing that changed since concerns those two failures, so they stay open. **No roll kept results within 1 s**, though every answer was right.
 P123, P125, P127, P128 and P137 were kept on VMs, as far as the rows below go.
 
 ## The second round
 
-Each local run had six to twelve cores, with some other work on them.
+Each local run had at least six cores, with some other work on them.
 
 | Check | Commit, and seed | Nodes and faults | Result |
 |---|---|---|---|
+| The outside check | 1a714caa, 690301 to 690305 | 3 or 5 local. Three to five faults each | All kept |
+| `promises local`, and with `--secure`, for 60 s | 1a714caa, 690307 and 690306 | 5 and 3 local. Five and four faults | Kept |
 | The outside check | 308470bc, 690201 to 690205 | 3 or 5 local. Four to seven faults each | Four kept. **690204 failed P25**: see J |
 | The same | e1a07958, 690101 to 690105 | The same | Four kept. **690105 failed P25**: see J |
 | `promises local`, and with `--secure` | 308470bc, 690207 and 690206 | 5 and 3 local. Six faults each | Kept |
@@ -87,5 +89,5 @@ A leader that woke from a pause of 25 s also logged that the voters' clocks had 
 
 ## Not checked
 
-An hour's run, a roll, the soak and most drills on 308470bc. TLS beyond three local nodes. More than 24 nodes, and delay at 2 million records a second or in an overload. Kafka, MQTT, patterns, `apply` and the console. Alertmanager, and P124, P126 and P129 to P136.
+On the final code: power cuts, more than five nodes, an hour's run, a roll, the soak and the drills. On any: TLS beyond three local nodes. More than 24 nodes, and delay at 2 million records a second or in an overload. Kafka, MQTT, patterns, `apply` and the console. Alertmanager, and P124, P126 and P129 to P136.
 The Python client's cursor file, `UnsentRowsError`, and a sink's alarms that are dropped or stopped.
