@@ -313,3 +313,9 @@ On 96 machines, windows reached their subscribers within 269 ms of their ends. T
 The 1,008 nodes each had 1,300 MiB of heap, the serial collector, only the quick compiler and no warm-up. `bench/scripts/one-box --nodes N` runs a lighter load on one box.
 
 With `--ramp 10`, 24 and 96 four-core machines both held 300 ms up to 51M/s. Near 120M/s, they had 631 and 839 ms. So the rate that holds does not grow past 24 machines. The 96 went on to 240M/s, at 2.5 s, and refused 3% of the whole ramp.
+
+## The soak, on earlier builds
+
+**Contained is not kept in full.** In 30 minutes of `python3 -m promises soak --seed 4711 --seconds 1800`, with three nodes of 1 GiB on five shared cores of an AMD EPYC, an unrelated stream was
+over 1 s late 42 times, and 2.3 s at worst. Its p99 was 871 ms. In the worst spells ten or more threads were waiting for a core. No node stopped, no record was lost and no result was wrong.
+With `--seed 60613 --heap 8192`, on seven cores of a machine that had twice as much work as cores, it was late 57 times, and 8.2 s at worst. Two `DROP`s of 100,000 or more queries took 12 s. Nothing stopped, was lost or was wrong there either.
