@@ -47,6 +47,24 @@ A paired run shared the VM and its disk with another cluster, each with 16 cores
 | E | d847bb18 | NDJSON, `--secure`, 4M, paired | 395605 | 491 | 329 | 164 | 6.2 | 1 | Failed |
 | E | d847bb18 | `assets`, 1M, paired | 271174 | 112 | 208 | 52 | 5.3 | 6 | Passed |
 | E | d847bb18 | `drawn`, 1M, paired | 268030 | 134 | 431 | 53 | 5.0 | 6 | Failed |
+| F | 362e340d | 20M | 665118 | 180 | 261 | 67 | 6.0 | 28 | Passed |
+| F | 362e340d | `varied`, 10,000 queries, 1M | 251996 | 99 | 269 | 33 | 4.8 | 3 | Passed |
+| F | 362e340d | 24 nodes, 10M, shuffled | 334515 | 1,175 | 5,407 | 362 | 19.2 | 169 | Failed, marked |
+| F | 47e557ec | 20M | 230544 | 192 | 267 | 97 | 5.2 | 1 | Passed |
+| F | 47e557ec | `varied`, 10,000 queries, 1M | 880393 | 99 | 455 | 38 | 4.6 | 2 | Failed |
+| F | 47e557ec | 24 nodes, 10M, shuffled | 748666 | 173 | 315 | 67 | 14.6 | 23 | Failed |
+| F | 362e340d | 20M | 605379 | 323 | 225 | 129 | 6.0 | 0 | Failed |
+| F | 362e340d | 24 nodes, 10M, shuffled | 910538 | 667 | 3,119 | 79 | 14.3 | 2 | Failed, marked |
+| F | 47e557ec | 20M | 277933 | 117 | 248 | 44 | 5.3 | 0 | Passed |
+| F | 47e557ec | `varied`, 10,000 queries, 1M | 383113 | 130 | 269 | 50 | 5.2 | 0 | Passed |
+| F | 47e557ec | 24 nodes, 10M, shuffled | 984536 | 169 | 197 | 66 | 14.6 | 3 | Passed |
+| F | 362e340d | 20M | 721800 | 250 | 205 | 80 | 6.7 | 1 | Passed |
+| F | 362e340d | 24 nodes, 10M, shuffled | 206813 | 571 | 2,991 | 165 | 13.8 | 2 | Failed, marked |
+| F | 47e557ec | 20M | 992331 | 135 | 151 | 41 | 5.0 | 0 | Passed |
+| F | 47e557ec | `varied`, 10,000 queries, 1M | 465639 | 118 | 343 | 44 | 4.7 | 0 | Failed |
+| F | 47e557ec | 24 nodes, 10M, shuffled | 232796 | 191 | 413 | 66 | 14.8 | 8 | Failed |
+
+On F, 362e340d is 0.5.0. Commits after 47e557ec changed when a window that holds a stall is marked, and the heap's first touching, and were not timed.
 
 The storm at 30M passed with its folders in memory and failed on disk, which points at the disk. But on D three plain synced writers kept up that storm's 610 MB/s for 30 s, so bandwidth alone is not shown to be the limit.
 
@@ -80,7 +98,7 @@ Flink 2.3 ran the storm's queries as data, in one job on cores 24-31, with recor
 | E | Flink | 1M | A p99 of 38, on 4.3 cores |
 | E | Flink | 2M | It fell behind, and took 1.2M |
 
-So the first version passed at no rate on these VMs. Before this project's first commit, the same Flink job held 3M on one Xeon machine and 1M on another.
+So the first version passed at no rate on these VMs. In earlier single runs, the same Flink job held 3M on one Xeon machine and 1M on another.
 
 ## Earlier builds
 
