@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.millrace</groupId>
     <artifactId>millrace</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>millrace-connectors</artifactId>
   <description>Connectors from Kafka and MQTT to streams, and from queries to Kafka</description>

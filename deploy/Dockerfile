@@ -1,4 +1,4 @@
-# Build it in the unpacked release archive: docker build -f deploy/Dockerfile -t millrace:0.6.0 .
+# Build it in the unpacked release archive: docker build -f deploy/Dockerfile -t millrace:0.7.0 .
 FROM eclipse-temurin:17-jre
 
 COPY millrace millrace.jar LICENSE THIRD-PARTY.txt /opt/millrace/

@@ -1,5 +1,5 @@
 # The image that you built from deploy/Dockerfile.
-image: millrace:0.6.0
+image: millrace:0.7.0
 imagePullSecrets: []
 
 # Drain the highest-numbered nodes before you lower this.

@@ -17,6 +17,9 @@ public interface Cohorts {
     /** That of release 0.6.0. */
     int NINTH = 9;
 
+    /** That of release 0.7.0. */
+    int TENTH = 10;
+
     /** For a request whose queries are the only ones there will be. */
     Cohorts ALONE = new Cohorts() {
         @Override

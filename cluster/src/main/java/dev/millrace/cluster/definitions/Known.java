@@ -48,6 +48,7 @@ final class Known implements Cohorts {
     private final boolean lengthensRetentions;
     private final long eighthBeganAt;
     private final long ninthBeganAt;
+    private final long tenthBeganAt;
     private boolean readCohorts;
     private boolean readStreams;
     private boolean readQueries;
@@ -61,6 +62,7 @@ final class Known implements Cohorts {
         lengthensRetentions = view.resultRetentions().canBeLengthened();
         eighthBeganAt = view.rulesChangedAt(Edition.EIGHTH);
         ninthBeganAt = view.rulesChangedAt(Edition.NINTH);
+        tenthBeganAt = view.rulesChangedAt(Edition.TENTH);
         catalog.stops().forEach(stop -> stopped.add(stop.queryId()));
         view.derived().all().forEach(stream -> derivations.put(stream.streamId(), stream.plan()));
         if (!derivations.isEmpty()) {
@@ -165,10 +167,17 @@ final class Known implements Cohorts {
         int planned = catalog.lives(alarm).stream()
                 .filter(life -> !life.isDropped() && !stopped.contains(life.id()))
                 .mapToLong(life -> life.registration().startsAt())
-                .mapToInt(start -> start <= eighthBeganAt ? EIGHTH - 1 : start <= ninthBeganAt ? EIGHTH : level)
+                .mapToInt(this::levelAt)
                 .reduce(level, Math::min);
         readCohorts |= planned < level;
         return planned;
+    }
+
+    private int levelAt(long start) {
+        if (start <= eighthBeganAt) {
+            return EIGHTH - 1;
+        }
+        return start <= ninthBeganAt ? EIGHTH : start <= tenthBeganAt ? NINTH : level;
     }
 
     @Override

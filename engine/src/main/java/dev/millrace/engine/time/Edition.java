@@ -23,7 +23,9 @@ public enum Edition implements NewRule {
     /** The rules of release 0.5.0. */
     EIGHTH,
     /** The rules of release 0.6.0. */
-    NINTH;
+    NINTH,
+    /** The rules of release 0.7.0. */
+    TENTH;
 
     private static final List<Edition> ALL = List.of(values());
 

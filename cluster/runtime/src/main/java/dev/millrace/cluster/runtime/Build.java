@@ -8,7 +8,7 @@ import dev.millrace.engine.time.Edition;
  * @param level the highest that it speaks
  */
 public record Build(String release, int level) {
-    public static final String RELEASE = "0.6.0";
+    public static final String RELEASE = "0.7.0";
     public static final Build THIS = new Build(RELEASE, Edition.newest().level());
 
     /**

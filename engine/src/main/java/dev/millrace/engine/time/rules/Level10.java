@@ -1,0 +1,13 @@
+package dev.millrace.engine.time.rules;
+
+import dev.millrace.engine.time.Edition;
+
+/** The rules that came with release 0.7.0. */
+public enum Level10 implements NewRule {
+    ;
+
+    @Override
+    public Edition edition() {
+        return Edition.TENTH;
+    }
+}
