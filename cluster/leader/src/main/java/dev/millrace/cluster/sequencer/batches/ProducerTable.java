@@ -156,10 +156,10 @@ public final class ProducerTable {
 
     static final Lookup NEW = new Lookup.New();
 
-    /** The least recently used comes first. */
-    private final Map<String, Producer> producers = new LinkedHashMap<>(16, 0.75f, true);
+    /** In the order of their last requests in the log. Only {@link #use} changes that, so the leader may read at any time. */
+    private final Map<String, Producer> producers = new LinkedHashMap<>();
 
-    /** The same, by the hashes of their ids. To read this one leaves their order of use alone. */
+    /** The same, by the hashes of their ids. */
     private final Long2ObjectMap<Producer> byHash = new Long2ObjectOpenHashMap<>();
 
     private final Map<String, Integer> countsByUser = new HashMap<>();
@@ -204,7 +204,7 @@ public final class ProducerTable {
         if (producer == null) {
             return roomFor(number, extraRoom);
         }
-        producer.lastRequestAt = time;
+        use(producer, time);
         long[] entries = producer.entries;
         int at = producer.find(number.sequence());
         if (at == ABSENT) {
@@ -434,8 +434,14 @@ public final class ProducerTable {
 
     private Producer producer(ProducerNumber number, long time) {
         Producer producer = producers.computeIfAbsent(number.producerId(), this::newProducer);
-        producer.lastRequestAt = time;
+        use(producer, time);
         return producer;
+    }
+
+    private void use(Producer producer, long time) {
+        producer.lastRequestAt = time;
+        producers.remove(producer.id);
+        producers.put(producer.id, producer);
     }
 
     private Producer newProducer(String id) {

@@ -32,6 +32,20 @@ class ProducerTableTest {
     }
 
     @Test
+    void toAskAfterARequestSparesNoProducerFromATrim() {
+        ProducerNumber idle = new ProducerNumber("idle", 1);
+        ProducerNumber busy = new ProducerNumber("busy", 1);
+        table.rememberRecords(idle, 77, 3, 1_000, 0, 0);
+        table.rememberRecords(busy, 77, 3, 2_000, 3, 0);
+
+        assertThat(table.isPast("idle", 2)).isFalse();
+        table.trimTo(table.bytes() - 1);
+
+        assertThat(table.lookUp(busy, 77, 3_000)).isInstanceOf(Lookup.Repeat.class);
+        assertThat(table.lookUp(idle, 77, 3_000)).isInstanceOf(Lookup.Refusal.class);
+    }
+
+    @Test
     void theLowestNumberIsForgottenOnlyOnceTheWindowOverflows() {
         LongStream.range(0, WINDOW).forEach(this::remember);
         assertThat(verdict(table, 0)).isEqualTo("repeat");
