@@ -28,6 +28,9 @@ final class JoinedRows {
     private static final long NOT_COUNTED = Long.MIN_VALUE;
     private static final int BYTES_PER_COUNT = 32;
 
+    /** Following changes keeps each of their keys for a moment, so a table is counted afresh once more than one row in so many has changed. */
+    private static final int ROWS_PER_RECOUNTED = 16;
+
     private final JoinedKey key;
     private final KeyFormat keys;
     private final Judge judge;
@@ -98,7 +101,8 @@ final class JoinedRows {
                 });
         // It may be broken off half way.
         countedAt = NOT_COUNTED;
-        if (followsOn) {
+        if (followsOn
+                && table.rowsChanged(from, time) <= ColumnBatch.MAX_ROWS + table.rowCountAt(time) / ROWS_PER_RECOUNTED) {
             Set<Key> done = new HashSet<>();
             table.forEachChange(from, time, (rows, since) -> recount(rows, done, table, tables, from, time));
         } else {

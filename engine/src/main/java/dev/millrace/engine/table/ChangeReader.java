@@ -32,8 +32,8 @@ final class ChangeReader {
         Arrays.stream(change.kept()).forEach(column -> wanted[column] = false);
     }
 
-    /** An UPDATE takes the rest of each row from the store. Returns false at the end. */
-    boolean next(RowStore store) {
+    /** An UPDATE takes the rest of each row from the table. Returns false at the end. */
+    boolean next(Table table) {
         if (!reader.next(batch, wanted)) {
             return false;
         }
@@ -46,7 +46,7 @@ final class ChangeReader {
         // The reader gives a NULL the value 0, so a missing _deleted becomes FALSE.
         batch.column(deleted).mayHaveNulls = false;
         if (change.kept().length > 0) {
-            complete(store);
+            complete(table);
         }
         return true;
     }
@@ -59,11 +59,11 @@ final class ChangeReader {
         return nextSkip < skipped.length && row >= skipped[nextSkip];
     }
 
-    private void complete(RowStore store) {
+    private void complete(Table table) {
         Matches present = new Matches();
-        store.find(store.keyOf(batch), positions, count, store.size(), present);
+        table.findNewest(batch, positions, count, present);
         for (int column : change.kept()) {
-            store.column(column).gather(present.rows, present.positions, present.count, batch.column(column));
+            table.gather(column, present, batch.column(column));
         }
         count = present.count;
         System.arraycopy(present.positions, 0, positions, 0, count);

@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 
 /**
  * Room for a fixed number of rows, which are only appended, with a hash index from each key to its newest row. A row
- * links to the one that it replaced, and a deletion is a row too.
+ * links to the one that it replaced. A deletion is a row too, unless it is one of many that {@link Versions} has swept away.
  *
  * <p>One thread appends while any number read. A reader names how many rows it sees, and follows the links back from a
  * later row. A slot is set, with release order, only after its row is written. The index is our own because it stores
@@ -43,7 +43,6 @@ final class RowStore {
 
     // The writer's alone.
     private int size;
-    private int liveRows;
 
     RowStore(Schema schema, int capacity) {
         this(
@@ -82,17 +81,15 @@ final class RowStore {
     private RowStore over(Stream<StoredColumn> stored, int capacity) {
         RowStore grown = new RowStore(key, deleted, stored, capacity);
         System.arraycopy(replaced, 0, grown.replaced, 0, size);
-        grown.index(size, liveRows);
+        grown.index(size);
         return grown;
     }
 
     /**
      * Only these rows, which are in rising order, numbered anew. No column is copied: the others take their room until it is
      * {@linkplain #pack packed}.
-     *
-     * @param live how many keys they leave with a row
      */
-    RowStore keeping(int[] rows, int live, int capacity) {
+    RowStore keeping(int[] rows, int capacity) {
         pack(columns.length());
         Survivors kept = new Survivors(rows, size);
         RowStore next = new RowStore(key, deleted, columns().map(column -> column.keeping(kept, capacity)), capacity);
@@ -100,7 +97,7 @@ final class RowStore {
             int link = replaced[rows[row]];
             next.replaced[row] = link == NONE ? NONE : Math.max(NONE, kept.rowAt(link));
         }
-        next.index(rows.length, live);
+        next.index(rows.length);
         return next;
     }
 
@@ -117,7 +114,7 @@ final class RowStore {
     }
 
     /** Takes in the rows that its columns and links have already. The links say which rows share a key, so none is compared. */
-    private void index(int rows, int live) {
+    private void index(int rows) {
         for (int row = 0; row < rows; row++) {
             long hash = 0;
             for (int part : key) {
@@ -131,15 +128,10 @@ final class RowStore {
             hasDeletions |= isDeletion(row);
         }
         size = rows;
-        liveRows = live;
     }
 
     int size() {
         return size;
-    }
-
-    int liveRows() {
-        return liveRows;
     }
 
     int room() {
@@ -159,8 +151,12 @@ final class RowStore {
         return Arrays.stream(key).mapToObj(batch::column).toArray(ColumnVector[]::new);
     }
 
-    /** Appends the selected rows, apart from those that would change nothing. Their {@code _deleted} has no NULL. */
-    void append(ColumnBatch batch, int[] positions, int count) {
+    /**
+     * Appends the selected rows, apart from those that would change nothing. Their {@code _deleted} has no NULL. Returns how many more keys
+     * have a row.
+     */
+    int append(ColumnBatch batch, int[] positions, int count, BitSet swept) {
+        int gained = 0;
         ColumnVector[] keys = keyOf(batch);
         long[] deletes = batch.column(deleted).longs;
         for (int i = 0; i < count; i++) {
@@ -170,7 +166,7 @@ final class RowStore {
             for (; old != NONE && !hasKey(old, keys, at); old = rowIn(slot)) {
                 slot = next(slot);
             }
-            boolean existed = old != NONE && !isDeletion(old);
+            boolean existed = old != NONE && !isDeletion(old) && !swept.get(old);
             boolean exists = deletes[at] == 0;
             if (exists != existed || (exists && !isSame(old, batch, at))) {
                 for (int column = 0; column < columns.length(); column++) {
@@ -178,17 +174,18 @@ final class RowStore {
                 }
                 replaced[size] = old;
                 hasDeletions |= !exists;
-                liveRows += (exists ? 1 : 0) - (existed ? 1 : 0);
+                gained += (exists ? 1 : 0) - (existed ? 1 : 0);
                 slots.setRelease(slot, ++size);
             }
         }
+        return gained;
     }
 
     /**
      * Finds the selected keys among the first {@code visible} rows. All the searches take each step together, so that
      * their cache misses overlap.
      */
-    void find(ColumnVector[] keys, int[] positions, int count, int visible, Matches out) {
+    void find(ColumnVector[] keys, int[] positions, int count, int visible, BitSet swept, Matches out) {
         out.clear();
         int open = 0;
         for (int i = 0; i < count; i++) {
@@ -206,12 +203,12 @@ final class RowStore {
             for (int part = 0; part < key.length; part++) {
                 column(key[part]).compare(out.candidates, keys[part], out.searching, open, out.same);
             }
-            open = settle(open, visible, out);
+            open = settle(open, visible, swept, out);
         }
     }
 
-    /** Of the first {@code visible} rows, those that are neither replaced nor deletions. */
-    BitSet current(int visible) {
+    /** Of the first {@code visible} rows, those that are not replaced, swept away or deletions. */
+    BitSet current(int visible, BitSet swept) {
         BitSet current = new BitSet(visible);
         for (int row = 0; row < visible; row++) {
             current.set(row, !isDeletion(row));
@@ -219,6 +216,7 @@ final class RowStore {
                 current.clear(replaced[row]);
             }
         }
+        current.andNot(swept);
         return current;
     }
 
@@ -241,7 +239,7 @@ final class RowStore {
     }
 
     /** Ends the searches that have reached their key, and moves the others on. Returns how many are left. */
-    private int settle(int open, int visible, Matches out) {
+    private int settle(int open, int visible, BitSet swept, Matches out) {
         int left = 0;
         for (int i = 0; i < open; i++) {
             if (!out.same[i]) {
@@ -253,7 +251,7 @@ final class RowStore {
             while (row >= visible) {
                 row = replaced[row];
             }
-            if (row == NONE || (hasDeletions && isDeletion(row))) {
+            if (row == NONE || (hasDeletions && isDeletion(row)) || swept.get(row)) {
                 out.miss(out.searching[i]);
             } else {
                 out.add(out.searching[i], row);

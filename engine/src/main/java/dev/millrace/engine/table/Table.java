@@ -58,7 +58,7 @@ public final class Table {
         this.store = store;
         this.versions = versions;
         this.horizon = horizon;
-        retainedBytes = store.retainedBytes() + 16L * versions.times().length;
+        retainedBytes = store.retainedBytes() + versions.retainedBytes();
         isPacked = store.isPacked();
     }
 
@@ -98,7 +98,7 @@ public final class Table {
 
     /** As {@link #forEachRowAt}, for a reader that goes at its own pace. */
     public TableCursor rowsAt(long time) {
-        return new TableCursor(store, store.current(endAt(time)).stream(), new ColumnBatch(schema.types()));
+        return new TableCursor(store, liveAt(time).stream(), new ColumnBatch(schema.types()));
     }
 
     /** The same without {@code _deleted}. */
@@ -107,7 +107,7 @@ public final class Table {
                 schema.declaredColumns().stream().map(Column::type).toList();
         return new TableCursor(
                 store,
-                store.current(endAt(time)).stream(),
+                liveAt(time).stream(),
                 schema.declaredPlaces(),
                 new ColumnBatch(types, rowsInBlock));
     }
@@ -144,9 +144,21 @@ public final class Table {
         ColumnBatch batch = new ColumnBatch(schema.types());
         for (int version = first; version <= last; version++) {
             long since = versions.times()[version];
-            IntStream rows = IntStream.range(versions.ends()[version - 1], versions.ends()[version]);
-            new TableCursor(store, rows, batch).forEach(block -> action.accept(block, since));
+            if (versions.sweeps(version)) {
+                new TableCursor(store, versions.sweptBy(version).stream(), batch)
+                        .forEach(block -> action.accept(asDeletions(block), since));
+            } else {
+                IntStream rows = IntStream.range(versions.ends()[version - 1], versions.ends()[version]);
+                new TableCursor(store, rows, batch).forEach(block -> action.accept(block, since));
+            }
         }
+    }
+
+    /** How many rows {@link #forEachChange} shows. */
+    public long rowsChanged(long after, long through) {
+        return IntStream.rangeClosed(versionAt(after) + 1, versionAt(through))
+                .mapToLong(versions::rowsChangedBy)
+                .sum();
     }
 
     /** The instant since which the first later change is in force, or Long.MAX_VALUE if it has none. */
@@ -159,8 +171,8 @@ public final class Table {
     public boolean hasEveryKeyOf(Bytes rows) {
         ChangeReader reader = new ChangeReader(schema, TableChange.of(0, rows));
         Matches found = new Matches();
-        while (reader.next(store)) {
-            find(Long.MAX_VALUE, store.keyOf(reader.batch), reader.positions, reader.count, found);
+        while (reader.next(this)) {
+            findNewest(reader.batch, reader.positions, reader.count, found);
             long[] deletes = reader.batch.column(schema.deletedPlace()).longs;
             if (Arrays.stream(found.missed, 0, found.missedCount).anyMatch(row -> deletes[row] == 0)) {
                 return false;
@@ -174,7 +186,7 @@ public final class Table {
         Invariants.check(change.since() >= versions.times()[versions.newest()], "a table's changes come in order");
         ChangeReader reader = new ChangeReader(schema, change);
         Table table = this;
-        while (reader.next(table.store)) {
+        while (reader.next(table)) {
             table = table.with(change.since(), reader.batch, reader.positions, reader.count);
         }
         return table;
@@ -184,16 +196,14 @@ public final class Table {
     public Table withRowsOf(Table other, long since) {
         Invariants.check(since >= versions.times()[versions.newest()], "a table's changes come in order");
         Table source = other.withSchema(schema);
-        Table table = this;
+        BitSet lacking = new BitSet();
         Matches found = new Matches();
         TableCursor own = rowsAt(Long.MAX_VALUE);
         for (ColumnBatch block = own.next(); block.rowCount() > 0; block = own.next()) {
-            source.find(Long.MAX_VALUE, store.keyOf(block), TableCursor.EVERY_ROW, block.rowCount(), found);
-            // The order of a search depends on the size of the index, which differs from node to node.
-            Arrays.sort(found.missed, 0, found.missedCount);
-            makeDeletions(block, found.missed, found.missedCount);
-            table = table.with(since, block, found.missed, found.missedCount);
+            source.findNewest(block, TableCursor.EVERY_ROW, block.rowCount(), found);
+            Arrays.stream(found.missed, 0, found.missedCount).map(own::storedRowAt).forEach(lacking::set);
         }
+        Table table = without(lacking, since);
         TableCursor theirs = source.rowsAt(Long.MAX_VALUE);
         for (ColumnBatch block = theirs.next(); block.rowCount() > 0; block = theirs.next()) {
             table = table.with(since, block, TableCursor.EVERY_ROW, block.rowCount());
@@ -201,12 +211,28 @@ public final class Table {
         return table;
     }
 
-    private void makeDeletions(ColumnBatch block, int[] positions, int count) {
+    /**
+     * Deletes these live rows, in their order. Nobody has made room for as many deletions as a table has rows, so they are swept away unless
+     * rows of their own would take less.
+     */
+    Table without(BitSet rows, long since) {
+        if (rows.cardinality() * TableSizes.rowBytes(schema) > storedRows() / Byte.SIZE) {
+            return new Table(schema, store, versions.sweeping(since, rows), horizon);
+        }
+        Table table = this;
+        TableCursor few = new TableCursor(store, rows.stream(), new ColumnBatch(schema.types()));
+        for (ColumnBatch block = few.next(); block.rowCount() > 0; block = few.next()) {
+            table = table.with(since, asDeletions(block), TableCursor.EVERY_ROW, block.rowCount());
+        }
+        return table;
+    }
+
+    private ColumnBatch asDeletions(ColumnBatch block) {
         schema.declaredPlaces()
                 .filter(place -> !schema.key().contains(place))
-                .forEach(place -> block.column(place).setNulls(positions, count));
-        long[] deletes = block.column(schema.deletedPlace()).longs;
-        Arrays.stream(positions, 0, count).forEach(row -> deletes[row] = 1);
+                .forEach(place -> block.column(place).setNulls(TableCursor.EVERY_ROW, block.rowCount()));
+        Arrays.fill(block.column(schema.deletedPlace()).longs, 0, block.rowCount(), 1);
+        return block;
     }
 
     /** No instant before this one will be asked for again. The rows that only those need are freed once they are many. */
@@ -284,14 +310,14 @@ public final class Table {
         if (!fits.test(capacityFor(rows, schema) * TableSizes.rowBytes(schema))) {
             return null;
         }
-        Table table = withRoomFor(rows, schema, horizon);
+        SavedChanges saved = new SavedChanges(withRoomFor(rows, schema, horizon));
         for (; change != null; change = in.remaining() > 0 ? CHANGE.read(in) : null) {
-            table = table.with(change);
-            if (!fits.test(table.retainedBytes())) {
+            saved.add(change);
+            if (!fits.test(saved.retainedBytes())) {
                 return null;
             }
         }
-        return table;
+        return saved.finish();
     }
 
     /** A saved table does not name its columns. */
@@ -306,7 +332,13 @@ public final class Table {
 
     /** Finds the selected keys as of an instant. */
     void find(long time, ColumnVector[] keys, int[] positions, int count, Matches out) {
-        store.find(keys, positions, count, endAt(time), out);
+        int version = versionAt(time);
+        store.find(keys, positions, count, versions.ends()[version], versions.swept()[version], out);
+    }
+
+    /** Finds the keys of the selected rows, which have this table's columns. */
+    void findNewest(ColumnBatch rows, int[] positions, int count, Matches out) {
+        find(Long.MAX_VALUE, store.keyOf(rows), positions, count, out);
     }
 
     void gather(int column, Matches matches, ColumnVector into) {
@@ -328,7 +360,7 @@ public final class Table {
                 + rows / (rows * TableSizes.rowBytes(schema) > LARGE_BYTES ? LARGE_PER_SPARE : SMALL_PER_SPARE);
     }
 
-    private Table with(long since, ColumnBatch batch, int[] positions, int count) {
+    Table with(long since, ColumnBatch batch, int[] positions, int count) {
         int before = versions.ends()[versions.newest()];
         Invariants.check(before == store.size(), "only the newest value of a table is changed");
         if (store.room() < count) {
@@ -337,10 +369,10 @@ public final class Table {
                     : new Table(schema, store.grownTo(capacityFor(before + count, schema)), versions, horizon);
             return roomier.with(since, batch, positions, count);
         }
-        store.append(batch, positions, count);
+        int live = rowCountAt(Long.MAX_VALUE) + store.append(batch, positions, count, versions.swept()[versions.newest()]);
         return store.size() == before
                 ? this
-                : new Table(schema, store, versions.plus(since, store.size(), store.liveRows()), horizon);
+                : new Table(schema, store, versions.plus(since, store.size(), live), horizon);
     }
 
     /**
@@ -349,15 +381,21 @@ public final class Table {
      * whose rows are in the old store.
      */
     public Table rebuilt(int moreRows) {
-        BitSet kept = store.current(endAt(horizon));
+        BitSet kept = liveAt(horizon);
         kept.set(endAt(horizon), versions.ends()[versions.newest()]);
         int[] rows = new int[kept.cardinality()];
         Arrays.setAll(rows, row -> kept.nextSetBit(row == 0 ? 0 : rows[row - 1] + 1));
-        RowStore next = store.keeping(rows, rowCountAt(Long.MAX_VALUE), capacityFor(rows.length + moreRows, schema));
+        RowStore next = store.keeping(rows, capacityFor(rows.length + moreRows, schema));
         if (rows.length * TableSizes.rowBytes(schema) <= PACKED_AT_ONCE_BYTES) {
             next.pack(schema.types().size());
         }
-        return new Table(schema, next, versions.from(versionAt(horizon)), horizon);
+        return new Table(schema, next, versions.from(versionAt(horizon), swept -> placesIn(rows, swept)), horizon);
+    }
+
+    private static BitSet placesIn(int[] rows, BitSet some) {
+        BitSet places = new BitSet(rows.length);
+        IntStream.range(0, rows.length).filter(place -> some.get(rows[place])).forEach(places::set);
+        return places;
     }
 
     /** Whether the rows that it has forgotten take no memory any more. */
@@ -386,6 +424,10 @@ public final class Table {
 
     private int garbage() {
         return endAt(horizon) - rowCountAt(horizon);
+    }
+
+    private BitSet liveAt(long time) {
+        return store.current(endAt(time), versions.swept()[versionAt(time)]);
     }
 
     private int endAt(long time) {

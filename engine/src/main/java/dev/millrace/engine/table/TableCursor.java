@@ -42,6 +42,11 @@ public final class TableCursor {
         return batch;
     }
 
+    /** The number in the store of the last block's row. */
+    int storedRowAt(int position) {
+        return rows[position];
+    }
+
     void forEach(Consumer<ColumnBatch> action) {
         while (storedRows.hasNext()) {
             action.accept(next());

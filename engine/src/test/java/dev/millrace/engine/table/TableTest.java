@@ -9,9 +9,11 @@ import dev.millrace.records.ColumnVector;
 import dev.millrace.records.Name;
 import dev.millrace.records.Schema;
 import dev.millrace.records.encoding.RowsWriter;
+import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.Bytes;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +23,8 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TableTest {
     private static final Schema SCHEMA = Schema.ofTable(
@@ -83,7 +87,73 @@ class TableTest {
 
         assertThat(values.keySet()).anyMatch(Table::isPacked).anyMatch(value -> !value.isPacked());
         values.forEach(
-                (value, rows) -> assertThat(valuesByKey(value, rows.length)).isEqualTo(rows));
+                (value, rows) -> assertThat(valuesByKey(value, rows.length, Long.MAX_VALUE)).isEqualTo(rows));
+    }
+
+    @Test
+    void theRowsThatAReplacementDeletesTakeNoMoreRoomAlsoOnceSaved() {
+        Table large = Table.empty(SCHEMA).with(TableChange.of(0, rows(0, 300_000, 0, false)));
+        Table replaced = large.withRowsOf(Table.empty(SCHEMA).with(TableChange.of(0, rows(7, 8, 1, false))), 10);
+
+        assertThat(replaced.retainedBytes()).isLessThan(large.retainedBytes() * 101 / 100);
+        assertThat(readBack(replaced).retainedBytes())
+                .isLessThan(readBack(large).retainedBytes() * 101 / 100);
+        assertThat(LongStream.of(9, 10).map(replaced::rowCountAt)).containsExactly(300_000L, 1L);
+        assertThat(replaced.forgettingBefore(10).retainedBytes()).isLessThan(1000);
+    }
+
+    /** The model is a map in the order of writing. Each change is compared in its order too, since an alarm's results have that. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+    void replacementsAmongOtherChangesGiveEveryInstantAndEveryChangeOfAModel(int seed) {
+        int keys = 9000;
+        Random random = new Random(seed);
+        Map<Integer, Integer> model = new LinkedHashMap<>();
+        Map<Integer, int[]> rowsByTime = new HashMap<>();
+        Map<Integer, List<String>> changesByTime = new HashMap<>();
+        Table table = Table.empty(SCHEMA);
+        for (int time = 1; time <= 60; time++) {
+            boolean isNearlyAll = random.nextBoolean();
+            int from = random.nextInt(isNearlyAll ? 20 : keys);
+            int to = isNearlyAll ? keys - random.nextInt(20) : from + random.nextInt(keys - from);
+            int value = random.nextInt(2);
+            int kind = random.nextInt(4);
+            List<Integer> deleted = kind == 0
+                    ? IntStream.range(from, to).boxed().filter(model::containsKey).toList()
+                    : model.keySet().stream()
+                            .filter(key -> kind > 1 && (key < from || key >= to))
+                            .toList();
+            List<String> changes = new ArrayList<>();
+            deleted.forEach(key -> changes.add("delete " + key));
+            deleted.forEach(model::remove);
+            for (int key = from; kind > 0 && key < to; key++) {
+                if (model.getOrDefault(key, -1) != value) {
+                    model.remove(key);
+                    model.put(key, value);
+                    changes.add("put " + key);
+                }
+            }
+            TableChange change = TableChange.of(time, rows(from, to, value, kind == 0));
+            table = kind > 1 ? table.withRowsOf(Table.empty(SCHEMA).with(change), time) : table.with(change);
+            table = switch (random.nextInt(4)) {
+                case 0 -> table.forgettingBefore(time - random.nextInt(5), true);
+                case 1 -> readBack(table);
+                default -> table;
+            };
+            changesByTime.put(time, changes);
+            rowsByTime.put(
+                    time,
+                    IntStream.range(0, keys)
+                            .map(key -> model.getOrDefault(key, -1))
+                            .toArray());
+            for (int at = (int) table.horizon() + 1; at <= time; at++) {
+                assertThat(valuesByKey(table, keys, at)).isEqualTo(rowsByTime.get(at));
+                assertThat(changesAt(table, at)).isEqualTo(changesByTime.get(at));
+                assertThat(table.rowsChanged(at - 1, at))
+                        .isEqualTo(changesAt(table, at).size());
+            }
+            assertThat(table.rowCountAt(time)).isEqualTo(model.size());
+        }
     }
 
     @Test
@@ -112,8 +182,23 @@ class TableTest {
         writer.join();
     }
 
+    private static Table readBack(Table table) {
+        return Table.decode(SCHEMA, new ByteReader(Saved.bytesOf(table)));
+    }
+
+    private static List<String> changesAt(Table table, long time) {
+        List<String> changes = new ArrayList<>();
+        table.forEachChange(
+                time - 1,
+                time,
+                (batch, since) -> IntStream.range(0, batch.rowCount())
+                        .forEach(row -> changes.add(
+                                (batch.column(2).longs[row] == 0 ? "put " : "delete ") + batch.column(0).longs[row])));
+        return changes;
+    }
+
     /** Gives -1 for a key that has no row. */
-    private static int[] valuesByKey(Table table, int keys) {
+    private static int[] valuesByKey(Table table, int keys, long time) {
         int[] values = new int[keys];
         Arrays.fill(values, -1);
         ColumnVector[] key = {new ColumnVector(ColumnType.BIGINT, 1000)};
@@ -122,7 +207,7 @@ class TableTest {
         for (int from = 0; from < keys; from += 1000) {
             int first = from;
             Arrays.setAll(key[0].longs, row -> first + row);
-            table.find(Long.MAX_VALUE, key, TableCursor.EVERY_ROW, 1000, matches);
+            table.find(time, key, TableCursor.EVERY_ROW, 1000, matches);
             table.gather(1, matches, found);
             Arrays.stream(matches.positions, 0, matches.count)
                     .forEach(at -> values[first + at] = (int) found.longs[at]);
