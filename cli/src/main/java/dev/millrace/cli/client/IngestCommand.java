@@ -14,7 +14,6 @@ import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Schema;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
@@ -139,17 +138,22 @@ public final class IngestCommand extends ClientCommand {
         } else if (producerId != null || forgetsOldFiles) {
             throw misuse(
                     "--replace always sends the whole file, so it takes neither --producer-id nor --forget-old-files");
-        } else if (Files.size(path) == 0) {
-            throw misuse(path + " is empty; to delete every row, give a CSV file with only its header");
         }
         boolean isCommitting = false;
-        try (Parts<EncodedRows> records = new RecordFile<>(path, table.schema(), input, rows -> rows);
+        try (RecordFile<EncodedRows> records = new RecordFile<>(path, table.schema(), input, rows -> rows);
                 Replacement replacement = new Replacement(client, stream);
                 Producer producer =
                         client.producer(replacement.staged(), ProducerOptions.DEFAULTS.withTimeout(timeout()))) {
             Delivery delivery = new Delivery(
                     client, replacement.staged(), producer, table, input.readAs(table.schema()), false, true);
             sendParts(records, part -> delivery.send(part.content(), null));
+            if (accepted == 0 && !records.hasWholeHeader()) {
+                throw new MillraceException(
+                        ErrorCode.BAD_RECORD,
+                        path
+                                + " is empty, as an export that failed may be; to delete every row, give a CSV file with only a header "
+                                + "that names all of the table's columns");
+            }
             isCommitting = true;
             replacement.commit();
         } catch (MillraceException error) {

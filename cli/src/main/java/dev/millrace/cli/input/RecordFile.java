@@ -7,11 +7,13 @@ import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Futures;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Schema;
+import dev.millrace.records.text.CsvLayout;
+import dev.millrace.records.text.CsvStyle;
 import dev.millrace.records.text.DateOrder;
-import dev.millrace.records.text.DecimalCommas;
 import dev.millrace.records.text.Dialect;
 import dev.millrace.records.text.FileTimes;
 import dev.millrace.records.text.RecordFormat;
+import dev.millrace.records.wire.Bytes;
 import java.io.BufferedInputStream;
 import java.io.FileInputStream;
 import java.io.IOException;
@@ -42,7 +44,7 @@ public final class RecordFile<T> implements Parts<T> {
     /** The checksum is of the part's text. */
     public record Part<T>(T content, int rowCount, int checksum) {}
 
-    private record Parsed<T>(RecordSplitter.Piece piece, Part<T> part, DecimalCommas marks) {}
+    private record Parsed<T>(RecordSplitter.Piece piece, Part<T> part, CsvStyle style) {}
 
     private record Pending<T>(long firstLine, CompletableFuture<Parsed<T>> part) {}
 
@@ -53,7 +55,7 @@ public final class RecordFile<T> implements Parts<T> {
     private final RecordSplitter splitter;
     private final Function<EncodedRows, T> prepare;
     private final Deque<Pending<T>> ahead = new ArrayDeque<>();
-    private final DecimalCommas earlierMarks;
+    private final CsvStyle earlierStyle;
     private Schema schema;
     private Dialect dialect;
     private RecordSplitter.@Nullable Piece newest;
@@ -78,7 +80,7 @@ public final class RecordFile<T> implements Parts<T> {
         in = new BufferedInputStream(unpacked(path, raw));
         schema = flags.readAs(stream);
         dialect = flags.dialectFor(schema);
-        earlierMarks = new DecimalCommas(dialect);
+        earlierStyle = new CsvStyle(dialect);
         format = isCsv(flags, name) ? RecordFormat.CSV : RecordFormat.NDJSON;
         splitter = new RecordSplitter(in, schema, format, dialect, regularFile == null, PART_BYTES);
         if (flags.header != null && format == RecordFormat.CSV) {
@@ -138,6 +140,12 @@ public final class RecordFile<T> implements Parts<T> {
         }
         schema = readAs;
         return inTurn(parse(newest));
+    }
+
+    /** Whether a regular file has a header of its own, with all of the table's columns. An export that failed has none. */
+    public boolean hasWholeHeader() throws IOException {
+        return format == RecordFormat.CSV
+                && CsvLayout.namesEveryColumn(schema, dialect, Bytes.of(openingOf(Objects.requireNonNull(path))));
     }
 
     /** Whether the input is at its end, so that a fault is not one of its last part. */
@@ -296,18 +304,18 @@ public final class RecordFile<T> implements Parts<T> {
     }
 
     private Parsed<T> parse(RecordSplitter.Piece piece) {
-        DecimalCommas marks = new DecimalCommas(dialect);
-        EncodedRows rows = parse(piece, schema, dialect.gathering(marks));
+        CsvStyle style = new CsvStyle(dialect);
+        EncodedRows rows = parse(piece, schema, dialect.gathering(style));
         return new Parsed<>(
                 piece,
                 new Part<>(prepare.apply(rows), rows.rowCount(), piece.body().checksum()),
-                marks);
+                style);
     }
 
-    /** Parts are parsed side by side, but their decimal marks must be judged in order. */
+    /** Parts are parsed side by side, but their styles must be judged in order. */
     private Part<T> inTurn(Parsed<T> parsed) {
         try {
-            parsed.marks.checkUnambiguous(earlierMarks);
+            parsed.style.checkUnambiguous(earlierStyle);
             return parsed.part;
         } catch (MillraceException error) {
             throw located(error, parsed.piece);

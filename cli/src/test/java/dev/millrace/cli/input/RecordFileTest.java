@@ -19,6 +19,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -178,6 +179,72 @@ class RecordFileTest {
     }
 
     @Test
+    void aSeparatorMayEndEveryRecordButNotOnlySome() throws IOException {
+        assertThat(read(write("ts,mean_kw~,1,~ts,mean_kw~,2,"), null, 1)).containsExactly(1.0, 2.0);
+        int recordsInPart = (4 << 20) / "1.5,\n".length();
+        for (int before = recordsInPart - 4; before <= recordsInPart + 1; before++) {
+            Path file = write("mean_kw,ts~" + "1.5,~".repeat(before) + "1,1801384200000,");
+            assertThatThrownBy(() -> textsOf(file, SCHEMA))
+                    .hasMessageStartingWith("line " + (before + 2) + ": it has 3 fields");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            serial,feeder~M1,17~serial,feeder~M2,18                 | M1 M2
+            serial,feeder~M1,17~\uFEFFserial,feeder~M2,18           | M1 M2
+            "serial","feeder"~M1,17~\uFEFF"serial","feeder"~M2,18   | M1 M2
+            serial,feeder~serial,17~\uFEFFM2,feeder                 | serial M2
+            serial,feeder~M1,17~feeder,serial~18,M2                 |
+            serial,feeder~M1,17~Serial,FEEDER~M2,18                 |
+            serial, feeder~M1, 17~feeder, serial~18, M2             |
+            serial~M1~serial~M2                                     |
+            """)
+    void theHeaderOfAJoinedFileOfTextsIsNoRecord(String lines, String serials) throws IOException {
+        Schema texts = new Schema(
+                List.of(
+                        new Column(Name.unquoted("serial"), ColumnType.VARCHAR),
+                        new Column(Name.unquoted("feeder"), ColumnType.VARCHAR)),
+                false);
+        Path file = write(lines);
+        if (serials == null) {
+            assertThatThrownBy(() -> textsOf(file, texts))
+                    .hasMessageStartingWith("line 3: it has just the header's names");
+        } else {
+            assertThat(textsOf(file, texts)).containsExactly(serials.split(" ", -1));
+        }
+    }
+
+    @Test
+    void theHeaderOfAJoinedFileMayHaveAByteOrderMark() throws IOException {
+        assertThat(read(write("\uFEFFts,mean_kw~,1~\uFEFFts,mean_kw~,2"), null, 1))
+                .containsExactly(1.0, 2.0);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            ts,mean_kw~         |                     | true
+            \uFEFFMean kW;ts    |                     | true
+                                |                     | false
+            ~                   |                     | false
+            \uFEFF              |                     | false
+            ts~                 |                     | false
+            ts,mean             | --skip-unknown      | false
+                                | --header ts,mean_kw | false
+            ~                   | --format ndjson     | false
+            """)
+    void onlyAFilesOwnHeaderWithEveryColumnIsWhole(String lines, String options, boolean isWhole) throws IOException {
+        Path file = dir.resolve("export.gz");
+        try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(file))) {
+            out.write((lines == null ? "" : lines.replace('~', '\n')).getBytes(StandardCharsets.UTF_8));
+        }
+        Schema table = Schema.ofTable(SCHEMA.columns(), false, List.of(0));
+        try (RecordFile<EncodedRows> records = new RecordFile<>(file, table, flagsOf(options), rows -> rows)) {
+            assertThat(records.hasWholeHeader()).isEqualTo(isWhole);
+        }
+    }
+
+    @Test
     void aLoggersHeaderOfFourLinesIsNoRecord() throws IOException {
         String names = "\"TOA5\",\"Station\",\"CR1000\",\"12345\"~\"ts\",\"mean_kw\"~";
         String labels = "\"TS\",\"kW\"~\"\",\"Avg\"~";
@@ -227,13 +294,33 @@ class RecordFileTest {
         return Files.writeString(dir.resolve("data.txt"), lines.replace('~', '\n'));
     }
 
-    private static List<Object> read(Path path, String options, int column) throws IOException {
+    /** Reads every part, and gives the first column if that is text. */
+    private static List<String> textsOf(Path path, Schema schema) throws IOException {
+        List<String> texts = new ArrayList<>();
+        ColumnBatch batch = new ColumnBatch(schema.types());
+        RowsReader reader = new RowsReader(schema.types());
+        try (RecordFile<EncodedRows> file = new RecordFile<>(path, schema, flagsOf(null), rows -> rows)) {
+            for (RecordFile.Part<EncodedRows> part = file.next(); part != null; part = file.next()) {
+                reader.reset(part.content().bytes());
+                while (batch.column(0).type == ColumnType.VARCHAR && reader.next(batch, new boolean[] {true, true})) {
+                    texts.addAll(Arrays.asList(batch.column(0).texts).subList(0, batch.rowCount()));
+                }
+            }
+        }
+        return texts;
+    }
+
+    private static InputFlags flagsOf(String options) {
         InputFlags flags = new InputFlags();
         new CommandLine(flags)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .parseArgs(options == null ? new String[0] : options.split(" ", -1));
+        return flags;
+    }
+
+    private static List<Object> read(Path path, String options, int column) throws IOException {
         ColumnBatch batch = new ColumnBatch(SCHEMA.types());
-        try (RecordFile<EncodedRows> file = new RecordFile<>(path, SCHEMA, flags, rows -> rows)) {
+        try (RecordFile<EncodedRows> file = new RecordFile<>(path, SCHEMA, flagsOf(options), rows -> rows)) {
             RowsReader reader = new RowsReader(SCHEMA.types());
             reader.reset(file.next().content().bytes());
             reader.next(batch, new boolean[] {true, true});

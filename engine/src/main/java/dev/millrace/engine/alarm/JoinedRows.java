@@ -102,7 +102,8 @@ final class JoinedRows {
         // It may be broken off half way.
         countedAt = NOT_COUNTED;
         if (followsOn
-                && table.rowsChanged(from, time) <= ColumnBatch.MAX_ROWS + table.rowCountAt(time) / ROWS_PER_RECOUNTED) {
+                && table.rowsChanged(from, time)
+                        <= ColumnBatch.MAX_ROWS + table.rowCountAt(time) / ROWS_PER_RECOUNTED) {
             Set<Key> done = new HashSet<>();
             table.forEachChange(from, time, (rows, since) -> recount(rows, done, table, tables, from, time));
         } else {

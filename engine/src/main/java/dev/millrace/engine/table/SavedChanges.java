@@ -72,6 +72,7 @@ final class SavedChanges {
         Schema schema = table.schema();
         return rows.column(schema.deletedPlace()).longs[row] != 0
                 && schema.declaredPlaces()
-                        .allMatch(place -> rows.column(place).isNull(row) || schema.key().contains(place));
+                        .allMatch(place ->
+                                rows.column(place).isNull(row) || schema.key().contains(place));
     }
 }

@@ -106,10 +106,7 @@ public final class Table {
         List<ColumnType> types =
                 schema.declaredColumns().stream().map(Column::type).toList();
         return new TableCursor(
-                store,
-                liveAt(time).stream(),
-                schema.declaredPlaces(),
-                new ColumnBatch(types, rowsInBlock));
+                store, liveAt(time).stream(), schema.declaredPlaces(), new ColumnBatch(types, rowsInBlock));
     }
 
     /** With those that have been replaced or deleted, and that it still has. */
@@ -201,7 +198,9 @@ public final class Table {
         TableCursor own = rowsAt(Long.MAX_VALUE);
         for (ColumnBatch block = own.next(); block.rowCount() > 0; block = own.next()) {
             source.findNewest(block, TableCursor.EVERY_ROW, block.rowCount(), found);
-            Arrays.stream(found.missed, 0, found.missedCount).map(own::storedRowAt).forEach(lacking::set);
+            Arrays.stream(found.missed, 0, found.missedCount)
+                    .map(own::storedRowAt)
+                    .forEach(lacking::set);
         }
         Table table = without(lacking, since);
         TableCursor theirs = source.rowsAt(Long.MAX_VALUE);
@@ -369,7 +368,8 @@ public final class Table {
                     : new Table(schema, store.grownTo(capacityFor(before + count, schema)), versions, horizon);
             return roomier.with(since, batch, positions, count);
         }
-        int live = rowCountAt(Long.MAX_VALUE) + store.append(batch, positions, count, versions.swept()[versions.newest()]);
+        int live =
+                rowCountAt(Long.MAX_VALUE) + store.append(batch, positions, count, versions.swept()[versions.newest()]);
         return store.size() == before
                 ? this
                 : new Table(schema, store, versions.plus(since, store.size(), live), horizon);

@@ -86,8 +86,8 @@ class TableTest {
         }
 
         assertThat(values.keySet()).anyMatch(Table::isPacked).anyMatch(value -> !value.isPacked());
-        values.forEach(
-                (value, rows) -> assertThat(valuesByKey(value, rows.length, Long.MAX_VALUE)).isEqualTo(rows));
+        values.forEach((value, rows) ->
+                assertThat(valuesByKey(value, rows.length, Long.MAX_VALUE)).isEqualTo(rows));
     }
 
     @Test
@@ -119,7 +119,10 @@ class TableTest {
             int value = random.nextInt(2);
             int kind = random.nextInt(4);
             List<Integer> deleted = kind == 0
-                    ? IntStream.range(from, to).boxed().filter(model::containsKey).toList()
+                    ? IntStream.range(from, to)
+                            .boxed()
+                            .filter(model::containsKey)
+                            .toList()
                     : model.keySet().stream()
                             .filter(key -> kind > 1 && (key < from || key >= to))
                             .toList();

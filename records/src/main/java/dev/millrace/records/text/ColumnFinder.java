@@ -78,7 +78,7 @@ final class ColumnFinder {
         return dialect.isOfFile() ? columnNamed(field) : findExactly(field);
     }
 
-    private static String lettersOf(String name) {
+    static String lettersOf(String name) {
         return PUNCTUATION.matcher(name).replaceAll("").toLowerCase(Locale.ROOT);
     }
 

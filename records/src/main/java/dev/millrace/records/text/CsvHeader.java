@@ -191,6 +191,11 @@ record CsvHeader(int line, int lastLine, int end, char separator, boolean padded
                         && schema.columns().get(column).type() != ColumnType.VARCHAR);
     }
 
+    /** If so, nobody means a line of a file that repeats it exactly as a record. */
+    boolean hasSeveralNames() {
+        return names.stream().filter(name -> !name.isEmpty()).count() > 1;
+    }
+
     private int named() {
         int count = 0;
         for (int column : columns) {

@@ -1,8 +1,10 @@
 package dev.millrace.records.text;
 
+import dev.millrace.records.MillraceException;
 import dev.millrace.records.Schema;
 import dev.millrace.records.wire.Bytes;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -31,5 +33,17 @@ public record CsvLayout(int headerBytes, char separator, boolean padded, char li
         char lineEnd = text.array()[text.offset() + header.end() - 1] == '\r' ? '\r' : '\n';
         int markBytes = firstLines.length() - text.length();
         return new CsvLayout(markBytes + header.end(), header.separator(), header.padded(), lineEnd);
+    }
+
+    /**
+     * Whether a file begins with a header that has a field for each of the table's columns.
+     *
+     * @throws MillraceException if it begins with other text, or the header has a fault
+     */
+    public static boolean namesEveryColumn(Schema table, Dialect dialect, Bytes opening) {
+        CsvHeader header = CsvHeader.find(table, dialect, TextBody.withoutMark(opening));
+        return header != null
+                && table.declaredPlaces()
+                        .allMatch(place -> Arrays.stream(header.columns()).anyMatch(column -> column == place));
     }
 }

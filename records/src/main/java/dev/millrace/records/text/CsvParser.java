@@ -37,7 +37,9 @@ final class CsvParser extends AbstractBaseCsvCallbackHandler<Boolean> {
     /** Only a time of day or a count since 1970 has this in it, and no bare date does. */
     private static final Pattern CLOCK = Pattern.compile(":|\\d{9}|\\dT\\d|\\d \\d\\d?\\.\\d\\d");
 
+    private static final Pattern QUOTED = Pattern.compile("\"[^\"]*\"");
     private static final char TYPESET_MINUS = '\u2212';
+    private static final char BYTE_ORDER_MARK = '\uFEFF';
 
     private record Word(int field, String text, String fault) {}
 
@@ -47,7 +49,9 @@ final class CsvParser extends AbstractBaseCsvCallbackHandler<Boolean> {
     private final ColumnType[] types;
     private final RowsWriter rows;
     private final Dialect dialect;
+    private final CsvStyle style;
     private final DecimalCommas decimalCommas;
+    private final @Nullable HeaderLookalike lookalike;
     private final NullMarks nullMarks;
 
     /** The fields that have the name of a time which comes from another field. */
@@ -88,7 +92,9 @@ final class CsvParser extends AbstractBaseCsvCallbackHandler<Boolean> {
 
     private CsvParser(Schema schema, Dialect dialect, CsvHeader header) {
         this.dialect = dialect;
-        decimalCommas = dialect.ofPart() == null ? new DecimalCommas(dialect) : dialect.ofPart();
+        style = dialect.ofPart() == null ? new CsvStyle(dialect) : dialect.ofPart();
+        decimalCommas = style.decimalCommas();
+        lookalike = HeaderLookalike.of(schema, header, dialect);
         this.schema = schema;
         this.header = header;
         columns = header.columns();
@@ -103,7 +109,7 @@ final class CsvParser extends AbstractBaseCsvCallbackHandler<Boolean> {
         }
         halves = new String[dialect.isOfFile() ? types.length : 0];
         Arrays.setAll(halves, column -> header.isDateAndTime(schema, column) ? "" : null);
-        repeatedNames = dialect.isOfFile() && header.isNoRecord(schema)
+        repeatedNames = dialect.isOfFile() && (header.isNoRecord(schema) || header.hasSeveralNames())
                 ? header.names().stream().map(String::toCharArray).toArray(char[][]::new)
                 : new char[0][];
     }
@@ -146,7 +152,7 @@ final class CsvParser extends AbstractBaseCsvCallbackHandler<Boolean> {
             throw e;
         }
         if (dialect.ofPart() == null) {
-            decimalCommas.checkUnambiguous(new DecimalCommas(dialect));
+            style.checkUnambiguous(new CsvStyle(dialect));
         }
         return TextBody.finish(rows);
     }
@@ -174,6 +180,10 @@ final class CsvParser extends AbstractBaseCsvCallbackHandler<Boolean> {
 
     @Override
     protected void handleField(int index, char[] text, int offset, int length, boolean quoted) {
+        if (index == 0 && !quoted && length > 0 && text[offset] == BYTE_ORDER_MARK) {
+            handleMarkedField(new String(text, offset + 1, length - 1));
+            return;
+        }
         if (firstField < 0 && dialect.isOfFile()) {
             if (length > 0) {
                 firstField = index;
@@ -193,6 +203,16 @@ final class CsvParser extends AbstractBaseCsvCallbackHandler<Boolean> {
             putHeldFields();
             putField(index, text, offset, length, quoted);
         }
+    }
+
+    /** Each of several files that were joined may have begun with a mark, behind which the reader sees no quotes. */
+    private void handleMarkedField(String field) {
+        boolean quoted = field.startsWith("\"");
+        if (quoted && !QUOTED.matcher(field).matches()) {
+            throw TextBody.fault(line(), "it has a byte order mark before a quoted field; delete the mark");
+        }
+        String text = quoted ? field.substring(1, field.length() - 1) : field;
+        handleField(0, text.toCharArray(), 0, text.length(), quoted);
     }
 
     private void putHeldFields() {
@@ -216,6 +236,9 @@ final class CsvParser extends AbstractBaseCsvCallbackHandler<Boolean> {
             end--;
         }
         blank &= start == end && !quoted;
+        if (lookalike != null && lookalike.isOpen()) {
+            lookalike.onField(new String(text, start, end - start));
+        }
         int column = index < columns.length ? columns[index] : ColumnFinder.NONE;
         if (column == ColumnFinder.NONE) {
             if (start < end) {
@@ -380,6 +403,12 @@ final class CsvParser extends AbstractBaseCsvCallbackHandler<Boolean> {
         if (misfit != null) {
             throw TextBody.fault(line(), nameOf(misfit.field), misfit.fault + adviceFor(misfit));
         }
+        if (lookalike != null && lookalike.endRecord()) {
+            throw TextBody.fault(
+                    line(),
+                    "it has just the header's names, so it could be another file's header or a record. If it is a header, "
+                            + "send that file by itself. If it is a record, send it as NDJSON");
+        }
         blank |= isNote;
         if (blank) {
             rows.discardRow();
@@ -388,6 +417,7 @@ final class CsvParser extends AbstractBaseCsvCallbackHandler<Boolean> {
                     line(),
                     "it has " + getFieldCount() + " fields, and the header has " + columns.length + skipAdvice());
         } else {
+            style.onRecord(line(), getFieldCount());
             checkTimesAreWhole();
             TextBody.endRow(rows);
         }

@@ -6,11 +6,15 @@ import dev.millrace.records.Schema;
 import dev.millrace.records.encoding.Words;
 import dev.millrace.records.wire.Bytes;
 import java.nio.charset.StandardCharsets;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Regular CSV has as many fields in each record as in its header, and no padding around values. */
 final class CsvScanner extends RegularScanner {
+    /** That of a byte order mark, with which a file that was joined to another may begin. */
+    private static final byte FIRST_BYTE_OF_MARK = (byte) 0xEF;
+
     private final int[] columns;
     private final char separator;
     private final boolean ignoresUnknownFields;
@@ -21,12 +25,18 @@ final class CsvScanner extends RegularScanner {
     /** Where the first record with a decimal point begins, and that number's field, start and end. */
     private record Point(int recordAt, int field, int from, int to) {}
 
+    private final @Nullable HeaderLookalike lookalike;
+
+    /** Where the first record that is not blank begins, or -1. */
+    private int firstRecordAt = -1;
+
     private boolean seeksPoint;
     private @Nullable Point point;
 
     private CsvScanner(Schema schema, CsvHeader header, Bytes records, Dialect dialect) {
         super(schema, records, dialect);
         seeksPoint = dialect.ofPart() != null;
+        lookalike = HeaderLookalike.of(schema, header, dialect);
         columns = header.columns();
         separator = header.separator();
         ignoresUnknownFields = schema.ignoresUnknownFields();
@@ -41,14 +51,22 @@ final class CsvScanner extends RegularScanner {
         CsvScanner scanner = new CsvScanner(schema, header, records, dialect);
         EncodedRows rows = scanner.scan();
         Point point = scanner.point;
-        DecimalCommas marks = dialect.ofPart();
-        if (rows != null && point != null && marks != null) {
-            long linesBefore =
-                    scanner.stringOf(records.offset(), point.recordAt).lines().count();
-            marks.onPoint(
-                    header.lastLine() + linesBefore + 1,
-                    header.names().get(point.field),
-                    scanner.stringOf(point.from, point.to).replace("\"", ""));
+        CsvStyle style = dialect.ofPart();
+        if (rows == null || style == null) {
+            return rows;
+        }
+        IntToLongFunction lineAt = place -> header.lastLine()
+                + scanner.stringOf(records.offset(), place).lines().count()
+                + 1;
+        if (scanner.firstRecordAt >= 0) {
+            style.onRecord(lineAt.applyAsLong(scanner.firstRecordAt), header.columns().length);
+        }
+        if (point != null) {
+            style.decimalCommas()
+                    .onPoint(
+                            lineAt.applyAsLong(point.recordAt),
+                            header.names().get(point.field),
+                            scanner.stringOf(point.from, point.to).replace("\"", ""));
         }
         return rows;
     }
@@ -77,6 +95,7 @@ final class CsvScanner extends RegularScanner {
     private void readRecord() {
         blank = true;
         int recordAt = at;
+        require(text[at] != FIRST_BYTE_OF_MARK);
         for (int field = 0; field < columns.length; field++) {
             require(field == 0 || byteAt(at++) == separator);
             int column = columns[field];
@@ -88,6 +107,9 @@ final class CsvScanner extends RegularScanner {
             } else {
                 readBare(column);
             }
+            if (lookalike != null && lookalike.isOpen()) {
+                lookalike.onField(stringOf(from, at));
+            }
             if (seeksPoint
                     && column != ColumnFinder.NONE
                     && types[column] == ColumnType.DOUBLE
@@ -97,7 +119,9 @@ final class CsvScanner extends RegularScanner {
             }
         }
         require(at == end || isLineEnd(text[at]));
+        require(lookalike == null || !lookalike.endRecord());
         if (!blank) {
+            firstRecordAt = firstRecordAt < 0 ? recordAt : firstRecordAt;
             TextBody.endRow(rows);
         }
     }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * uses decimal commas. So they are allowed only if some number proves the convention, and none has a point, or
  * else if the dialect states the mark.
  */
-public final class DecimalCommas {
+final class DecimalCommas {
     private static final Pattern ONE_COMMA = Pattern.compile("[+-]?[0-9]*,[0-9]+([eE][+-]?[0-9]+)?");
     private static final Pattern COULD_BE_THOUSANDS = Pattern.compile("[+-]?[1-9][0-9]{0,2},[0-9]{3}");
 
@@ -26,7 +26,7 @@ public final class DecimalCommas {
     private boolean proven;
     private @Nullable Sighting point;
 
-    public DecimalCommas(Dialect dialect) {
+    DecimalCommas(Dialect dialect) {
         this.dialect = dialect;
     }
 
@@ -114,7 +114,7 @@ public final class DecimalCommas {
      *
      * @param earlier those of the same input's earlier parts, to which these are added
      */
-    public void checkUnambiguous(DecimalCommas earlier) {
+    void checkUnambiguous(DecimalCommas earlier) {
         boolean sawPoint = point != null || earlier.point != null;
         if (first != null && (sawPoint || !(proven || earlier.proven))) {
             String cause = sawPoint

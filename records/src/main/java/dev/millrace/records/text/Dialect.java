@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param isOfFile whether names are matched loosely, and messages may advise a command's options
  * @param unmet the sources that no field has matched yet. Any thread may take from it
  * @param readsOnlyTimes whether all other values are passed over, so that only a time can be at fault
- * @param ofPart gathers the decimal marks of one part of a file, for its reader to judge. Null if the text is judged alone
+ * @param ofPart gathers the style of one part of a file, for its reader to judge. Null if the text is judged alone
  */
 public record Dialect(
         Set<String> nullMarks,
@@ -32,7 +32,7 @@ public record Dialect(
         boolean isOfFile,
         Set<Source> unmet,
         boolean readsOnlyTimes,
-        @Nullable DecimalCommas ofPart) {
+        @Nullable CsvStyle ofPart) {
     public static final Dialect PLAIN =
             new Dialect(Set.of(), List.of(), null, List.of(), null, false, Set.of(), false, null);
 
@@ -93,8 +93,8 @@ public record Dialect(
         return new Dialect(nullMarks, notes, decimalMark, sources, times, isOfFile, unmet, true, null);
     }
 
-    public Dialect gathering(DecimalCommas marks) {
-        return new Dialect(nullMarks, notes, decimalMark, sources, fileTimes, isOfFile, unmet, readsOnlyTimes, marks);
+    public Dialect gathering(CsvStyle style) {
+        return new Dialect(nullMarks, notes, decimalMark, sources, fileTimes, isOfFile, unmet, readsOnlyTimes, style);
     }
 
     /** Whether it spells all but names and times as a request does, and each time means the same wherever it stands. */

@@ -68,6 +68,8 @@ class CsvTest {
                 "c0|c1|c2\n1|2.5|a b\n",
                 "c0,c1,c2,,\n1,2.5,a b,,\n",
                 "c0,c1,c2,\n1,2.5,a b\n",
+                "c0,c1,c2\n1,2.5,a b,\n,,\n",
+                "c2,c1,c0\n\uFEFF\"a b\",2.5,1\n",
                 "sep=;\nc0;c1;c2\n1;2.5;a b\n",
                 "Readings for \"March\",,\nc1,by hand,\n,,\nc0,c1,c2\n1,2.5,a b\n",
             })
@@ -132,6 +134,10 @@ class CsvTest {
             c3~2027-02-30          | line 2, field 'c3': '2027-02-30' is not a real time
             c0,c1~1                | line 2: it has 1 fields, and the header has 2
             c0,c1~1,2,5            | line 2: field 3 has a value, but no name in the header
+            c0,c1~1,8~1,2,         | line 3: it has 3 fields, and the record before it has 2
+            c0,c1~1,2,~1,8         | line 2: it has 3 fields, and the next record has 2
+            c0,c1~1,8,~1,9,~1,2,,  | line 4: it has 4 fields, and the record before it has 3
+            c0,c1,~1,8~1,2,        | line 3: it has 3 fields, and the record before it has 2
             c0,c2~1,a~2,"b~3,c     | line 3: a quoted field is not closed
             c0, c2~1, a~2, "b~3, c | line 3: a quoted field is not closed
             c0,kw~1,2              | line 1, field 'kw': the stream has no such column

@@ -129,7 +129,8 @@ class RegularScannerTest {
                 false);
 
         assertThat(scansAsAFile(schema, text, null)).isFalse();
-        assertThat(scansAsAFile(schema, "s\ns\n", null)).isTrue();
+        assertThat(scansAsAFile(schema, "s\nna\n", null)).isTrue();
+        assertThat(scansAsAFile(schema, "s\ns\n", null)).isFalse();
         assertThat(scansAsAFile(schema, "s\n\"=\"\"07\"\"\"\n", null)).isFalse();
     }
 
@@ -172,11 +173,11 @@ class RegularScannerTest {
         } catch (MillraceException badHeader) {
             return false;
         }
-        DecimalCommas scannedMarks = new DecimalCommas(file);
+        CsvStyle scannedMarks = new CsvStyle(file);
         EncodedRows scanned =
                 header == null ? null : CsvParser.scan(schema, header, body, file.gathering(scannedMarks));
         if (scanned != null) {
-            DecimalCommas fullMarks = new DecimalCommas(file);
+            CsvStyle fullMarks = new CsvStyle(file);
             assertThat(CsvParser.parseFully(schema, header, body, file.gathering(fullMarks)))
                     .as("%s", text)
                     .isEqualTo(scanned);
@@ -187,9 +188,9 @@ class RegularScannerTest {
         return scanned != null;
     }
 
-    private static String complaintAfterCommas(DecimalCommas marks, Dialect file) {
-        DecimalCommas first = new DecimalCommas(file);
-        first.parse("1,5".toCharArray(), 0, 3, 1, "x");
+    private static String complaintAfterCommas(CsvStyle marks, Dialect file) {
+        CsvStyle first = new CsvStyle(file);
+        first.decimalCommas().parse("1,5".toCharArray(), 0, 3, 1, "x");
         try {
             marks.checkUnambiguous(first);
             return "";
