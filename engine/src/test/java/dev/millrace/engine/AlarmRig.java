@@ -10,7 +10,6 @@ import dev.millrace.engine.time.Holds;
 import dev.millrace.engine.window.WindowLimits;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.ResultValues;
-import dev.millrace.records.Schema;
 import dev.millrace.records.Watermark;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.Bytes;
@@ -33,10 +32,7 @@ import java.util.stream.IntStream;
 final class AlarmRig {
     static final long START = 1_000_000;
 
-    private static final Schema METERS = ((Statement.CreateStream) SqlCompiler.compile(
-                            "CREATE TABLE meters (k INT PRIMARY KEY, feeder INT, live BOOLEAN)", name -> null)
-                    .get(0))
-            .schema();
+    private static final String METERS = "k INT PRIMARY KEY, feeder INT, live BOOLEAN";
 
     private final TestStream stream;
     private RegisteredQuery alarm;
@@ -44,7 +40,7 @@ final class AlarmRig {
     private final MegaGraph graph = Engine.newGraph(1);
     private final Map<Long, List<Window>> windows = new HashMap<>();
     private final List<Long> marked = new ArrayList<>();
-    private Table meters = Table.empty(METERS);
+    private Table meters;
     private final Map<Edition, Long> editions = new EnumMap<>(Edition.class);
     private final Holds holds = new Holds();
     private final Holds spells = new Holds();
@@ -58,10 +54,26 @@ final class AlarmRig {
     }
 
     AlarmRig(String columns, String definition, long startsAt, WindowLimits limits) {
+        this(METERS, columns, definition, startsAt, limits);
+    }
+
+    /** With other columns for the table {@code meters}. */
+    static AlarmRig withTable(String tableColumns, String columns, String definition) {
+        return new AlarmRig(tableColumns, columns, definition, 0, WindowLimits.DEFAULT);
+    }
+
+    private AlarmRig(String tableColumns, String columns, String definition, long startsAt, WindowLimits limits) {
         this.limits = limits;
+        Statement create = SqlCompiler.compile("CREATE TABLE meters (" + tableColumns + ")", name -> null)
+                .get(0);
+        meters = Table.empty(((Statement.CreateStream) create).schema());
         stream = TestStream.of(0, columns);
         alarm = stream.query(
-                0, START + startsAt, 1, definition, name -> name.key().equals("meters") ? METERS : stream.schema());
+                0,
+                START + startsAt,
+                1,
+                definition,
+                name -> name.key().equals("meters") ? meters.schema() : stream.schema());
         graph.add(alarm);
         shard = newShard();
         showMeters();
@@ -101,8 +113,8 @@ final class AlarmRig {
 
     /** A statement on the table {@code meters}, which is in force from this time. */
     AlarmRig write(long time, String sql) {
-        Statement.WriteRows write =
-                (Statement.WriteRows) SqlCompiler.compile(sql, name -> METERS).get(0);
+        Statement.WriteRows write = (Statement.WriteRows)
+                SqlCompiler.compile(sql, name -> meters.schema()).get(0);
         meters = meters.with(new TableChange(START + time, write.rows(), new int[0], write.kept()));
         showMeters();
         return this;

@@ -4,6 +4,7 @@ import dev.millrace.engine.Lookup;
 import dev.millrace.engine.RaisedNow;
 import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.ColumnVector;
+import dev.millrace.records.Schema;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
@@ -136,25 +137,27 @@ public final class SilenceAlarm implements Alarm {
     }
 
     /** Takes rows that the table had when the alarm started, so that there is no key to forget. */
-    public void takeFirstRows(ColumnBatch rows, int[] keyColumns, int deletedColumn, long since) {
-        int foundCount = judge.find(Objects.requireNonNull(roster).condition(), rows);
+    public void takeFirstRows(ColumnBatch rows, Schema table, long since) {
+        int[] keyColumns = Objects.requireNonNull(roster).keyColumnsIn(table);
+        int foundCount = judge.find(roster.filter(), rows);
         judge.effort.spend(TABLE_ROW_WORK * foundCount);
         for (int i = 0; i < foundCount; i++) {
-            if (!isTrue(rows.column(deletedColumn), judge.found[i])) {
+            if (!isTrue(rows.column(table.deletedPlace()), judge.found[i])) {
                 expect(codes.codeOf(keys.encode(rows, keyColumns, judge.found[i])), since);
             }
         }
     }
 
     /** Takes rows of the table that are in force from this time. A key is expected from then, or else no longer. */
-    public void takeTableRows(ColumnBatch rows, int[] keyColumns, int deletedColumn, long since) {
-        int foundCount = judge.find(Objects.requireNonNull(roster).condition(), rows);
+    public void takeTableRows(ColumnBatch rows, Schema table, long since) {
+        int[] keyColumns = Objects.requireNonNull(roster).keyColumnsIn(table);
+        int foundCount = judge.find(roster.filter(), rows);
         judge.effort.spend(TABLE_ROW_WORK * (heardAt.size() + foundCount > 0 ? rows.rowCount() : 0));
         for (int row = 0, next = 0; row < rows.rowCount() && (next < foundCount || heardAt.size() > 0); row++) {
             boolean meets = next < foundCount && judge.found[next] == row;
             next += meets ? 1 : 0;
             Bytes key = keys.encode(rows, keyColumns, row);
-            if (meets && !isTrue(rows.column(deletedColumn), row)) {
+            if (meets && !isTrue(rows.column(table.deletedPlace()), row)) {
                 expect(codes.codeOf(key), since);
             } else {
                 forget(codes.find(key), since - 1);

@@ -99,15 +99,12 @@ final class Rosters {
     }
 
     private void show(Table table, ColumnBatch rows, List<Follower> readers, long end) {
-        int[] keyColumns =
-                table.schema().key().stream().mapToInt(Integer::intValue).toArray();
-        int deletedColumn = table.schema().deletedPlace();
         readers.forEach(follower -> attempt.accept(follower.alarm, () -> {
             SilenceAlarm alarm = (SilenceAlarm) follower.alarm.keys;
             if (follower.loaded) {
-                alarm.takeTableRows(rows, keyColumns, deletedColumn, end);
+                alarm.takeTableRows(rows, table.schema(), end);
             } else {
-                alarm.takeFirstRows(rows, keyColumns, deletedColumn, end);
+                alarm.takeFirstRows(rows, table.schema(), end);
             }
         }));
     }

@@ -1,7 +1,9 @@
 package dev.millrace.sql.plan;
 
+import dev.millrace.records.Schema;
 import dev.millrace.records.Watermark;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,8 +77,33 @@ public sealed interface AlarmRule
      * The keys to expect, in place of those that were seen: the primary keys of a table's rows that meet a condition.
      *
      * @param table the key of its name
+     * @param condition if the alarm's key is in another order than the table's, {@link Operator#KEYED_BY} wraps it with those columns
      */
     record Roster(String table, Expr condition) {
+        /** The columns are the table's, one for each part of the alarm's key. */
+        public static Roster reordered(String table, Expr condition, List<Expr.Input> columns) {
+            List<Expr> operands =
+                    Stream.concat(Stream.of(condition), columns.stream()).toList();
+            return new Roster(table, new Expr.Call(Operator.KEYED_BY, operands, condition.type()));
+        }
+
+        /** What a row must meet. */
+        public Expr filter() {
+            return condition instanceof Expr.Call call && call.operator() == Operator.KEYED_BY
+                    ? call.operands().get(0)
+                    : condition;
+        }
+
+        /** The table's column for each part of the alarm's key. */
+        public int[] keyColumnsIn(Schema schema) {
+            return condition instanceof Expr.Call call && call.operator() == Operator.KEYED_BY
+                    ? call.operands().stream()
+                            .skip(1)
+                            .mapToInt(column -> ((Expr.Input) column).index())
+                            .toArray()
+                    : schema.key().stream().mapToInt(Integer::intValue).toArray();
+        }
+
         public static @Nullable Roster of(QueryPlan plan) {
             return (plan instanceof QueryPlan.Alarm alarm && alarm.rule() instanceof OnSilence silence)
                     ? silence.roster()

@@ -75,7 +75,9 @@ public enum Operator {
     /** As {@link #LAG}, for the step of a {@link QueryPlan.Sequence.Register}. The operands are the reading and its FILTER. */
     COUNTER_STEP,
     /** The record's offset. It has no operands, and stands only as a whole key of a {@link QueryPlan.Sequence}'s source. */
-    OFFSET;
+    OFFSET,
+    /** It wraps the whole condition of an {@link AlarmRule.Roster}, and is never evaluated. It needs level 10. */
+    KEYED_BY;
 
     /** Whether the operator is associative, and takes any number of operands. */
     public boolean isFlat() {

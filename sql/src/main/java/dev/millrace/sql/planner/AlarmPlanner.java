@@ -215,10 +215,14 @@ final class AlarmPlanner {
         if (keys.contains(expr)) {
             throw SqlErrors.bad(key.start, "PER has this key twice");
         }
-        addName(key.name() != null ? Tokens.name(key.name()) : FromClause.impliedName(key.value()), key.start);
+        addName(nameOf(key), key.start);
         keys.add(expr);
         from.grouping.addKey(expr, key.start);
         reading.add(toSourceRow(expr, key.start));
+    }
+
+    static Name nameOf(AlarmKeyContext key) {
+        return key.name() != null ? Tokens.name(key.name()) : FromClause.impliedName(key.value());
     }
 
     private AlarmRule planSilence() {
@@ -236,7 +240,7 @@ final class AlarmPlanner {
         }
         AlarmRule.Roster roster = alarm.roster() == null
                 ? null
-                : RosterPlanner.plan(alarm.roster(), tables.apply(alarm.roster().table), keys, budget);
+                : RosterPlanner.plan(alarm, tables.apply(alarm.roster().table), keys, budget);
         return new AlarmRule.OnSilence(keys.size(), measured(), holdMs, roster);
     }
 
