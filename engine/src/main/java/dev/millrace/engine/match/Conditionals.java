@@ -18,6 +18,9 @@ final class Conditionals {
     /** The condition is copied for each value. */
     private static final int LARGEST_CONDITION = 400;
 
+    /** Whether an AND or OR is NULL is asked of its operands twice, so only down to this depth. */
+    private static final int DEEPEST_CONNECTIVE = 3;
+
     private record Branch(Expr guard, Expr value) {}
 
     private final Filters filters;
@@ -29,12 +32,15 @@ final class Conditionals {
     /** Takes out the outermost. The condition is neither AND nor OR. */
     @Nullable
     Implied of(Expr condition) {
+        if (Exprs.sizeOf(condition) > LARGEST_CONDITION) {
+            return null;
+        }
         Expr test = condition instanceof Expr.Call not && not.operator() == Operator.NOT
                 ? not.operands().get(0)
                 : condition;
         Expr.Call choice = Exprs.firstCall(
                 test, call -> isChoice(call) || (call.type() == ColumnType.BOOLEAN && !call.equals(test)));
-        if (choice == null || Exprs.sizeOf(condition) > LARGEST_CONDITION) {
+        if (choice == null) {
             return null;
         }
         if (!isChoice(choice) && test.equals(isNull(choice))) {
@@ -109,28 +115,33 @@ final class Conditionals {
 
     /** TRUE where the value is NULL. Of a condition, it asks about that condition's operands, since those are indexed. */
     private static Expr isNull(Expr value) {
+        return isNull(value, 0);
+    }
+
+    private static Expr isNull(Expr value, int depth) {
         if (!(value instanceof Expr.Call call) || call.type() != ColumnType.BOOLEAN) {
             return test(Operator.IS_NULL, value);
         } else if (call.operator() == Operator.IS_NULL) {
             return Literals.FALSE;
         } else if (call.operator() == Operator.AND || call.operator() == Operator.OR) {
+            if (depth == DEEPEST_CONNECTIVE || Exprs.sizeOf(call) > LARGEST_CONDITION / 16) {
+                return test(Operator.IS_NULL, call);
+            }
             // Some operand is NULL, and none settles it.
-            List<Expr> all = new ArrayList<>(List.of(anyNull(call.operands())));
-            call.operands()
-                    .forEach(each ->
-                            all.add(or(call.operator() == Operator.AND ? each : Filters.not(each), isNull(each))));
-            return Exprs.sizeOf(call) > LARGEST_CONDITION / 16
-                    ? test(Operator.IS_NULL, call)
-                    : Filters.connect(Operator.AND, all);
+            List<Expr> all = new ArrayList<>(List.of(anyNull(call.operands(), depth + 1)));
+            for (Expr each : call.operands()) {
+                all.add(or(call.operator() == Operator.AND ? each : Filters.not(each), isNull(each, depth + 1)));
+            }
+            return Filters.connect(Operator.AND, all);
         }
         return Filters.isNullIfAnyOperandIs(call) && !Filters.mayFaultItself(call)
-                ? anyNull(call.operands())
+                ? anyNull(call.operands(), depth)
                 : test(Operator.IS_NULL, call);
     }
 
-    private static Expr anyNull(List<Expr> values) {
+    private static Expr anyNull(List<Expr> values, int depth) {
         return Filters.connect(
-                Operator.OR, values.stream().map(Conditionals::isNull).toList());
+                Operator.OR, values.stream().map(value -> isNull(value, depth)).toList());
     }
 
     private static Expr or(Expr one, Expr other) {

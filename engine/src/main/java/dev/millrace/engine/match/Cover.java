@@ -11,17 +11,7 @@ import java.util.List;
 record Cover(List<Draft> boxes, boolean isExact, boolean overlaps) {
     static final Cover EVERYTHING = new Cover(List.of(new Draft()), false, false);
 
-    private static final int GROWTH = 8;
-    private static final int FREE_WORDS = 256;
-
     boolean narrows() {
         return isExact || boxes.stream().allMatch(Draft::hasBox);
-    }
-
-    /** Whether pairing each of its boxes with each of these leaves them within a few times their size. */
-    boolean isAffordableWith(List<Draft> others) {
-        long own = TermPlanner.wordsOf(boxes);
-        long theirs = TermPlanner.wordsOf(others);
-        return own * others.size() + theirs * boxes.size() <= GROWTH * (own + theirs) + FREE_WORDS;
     }
 }

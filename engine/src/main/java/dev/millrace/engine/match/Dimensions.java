@@ -60,6 +60,8 @@ final class Dimensions {
     /** Pairs of a dimension and a text's id, since the last {@link #takeHeld}. */
     private final IntArrayList held = new IntArrayList();
 
+    private long heldChars;
+
     Dimension get(int id) {
         return all.get(id);
     }
@@ -134,13 +136,20 @@ final class Dimensions {
             dimension.memo.onNamed(text, id);
         }
         hold(dimension, id);
+        heldChars += text.length();
         return id;
+    }
+
+    /** About what has been acquired since the last {@link #takeHeld}. */
+    long heldWords() {
+        return held.size() / 2 + heldChars / 2;
     }
 
     /** All that was acquired since the last call, to {@link #release} later. */
     int[] takeHeld() {
         int[] taken = held.toIntArray();
         held.clear();
+        heldChars = 0;
         return taken;
     }
 
@@ -193,12 +202,13 @@ final class Dimensions {
         } else if (!hasLiterals(source.computed())) {
             return true;
         }
-        int variants = variantsByFamily.get(familyOf(source));
-        boolean isBounded = Exprs.firstCall(source.computed(), call -> !Formulas.isSmooth(call)) == null;
         if ((use == Use.OPERAND && Formulas.seesInto(value))
                 || (use == Use.SPARE && value.type() == ColumnType.BOOLEAN)) {
             return false;
-        } else if (use == Use.SPARE || (isBounded && (use != Use.KEY || variants > 0))) {
+        }
+        int variants = variantsByFamily.get(familyOf(source));
+        boolean isBounded = Exprs.firstCall(source.computed(), call -> !Formulas.isSmooth(call)) == null;
+        if (use == Use.SPARE || (isBounded && (use != Use.KEY || variants > 0))) {
             // Interval arithmetic finds the bounds that its columns must have.
             return variants < MOST_VARIANTS
                     && demand.ask(source.stableHash(), isBounded ? ASKS_OF_A_VERY_POPULAR_ONE : ASKS_OF_A_POPULAR_ONE);

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A term while it is planned. */
@@ -27,8 +28,8 @@ final class Draft {
 
     boolean sharesFaults;
 
-    /** The conditions of its formula that {@link Hulls} has found to hold throughout its box. */
-    List<Expr> settled = List.of();
+    /** The conditions of its formula that {@link Hulls} has found to hold throughout its box, by identity. */
+    Set<Expr> settled = Set.of();
 
     private int setWords;
 
@@ -50,6 +51,23 @@ final class Draft {
         formula.addAll(other.formula);
         conditions.addAll(other.conditions);
         return this;
+    }
+
+    /** Each of the first with each of the second. The first may be used up. */
+    static List<Draft> times(List<Draft> firsts, List<Draft> seconds, Budget budget) {
+        List<Draft> product = new ArrayList<>(firsts.size() * seconds.size());
+        for (Draft first : firsts) {
+            for (Draft second : seconds) {
+                product.add((seconds.size() == 1 ? first : new Draft().and(first)).and(second));
+            }
+            if (seconds.size() == 1) {
+                budget.onMade(seconds);
+            }
+        }
+        if (seconds.size() > 1) {
+            budget.onMade(product);
+        }
+        return product;
     }
 
     Draft withoutFormula() {

@@ -33,6 +33,12 @@ public final class Filters {
 
     private final Constants constants = new Constants();
     private long textWorkEnds;
+    private long partsFolded;
+
+    /** All that it has done, in {@linkplain Budget steps}. */
+    long work() {
+        return partsFolded + constants.work();
+    }
 
     /** Constants are worked out, NOT is moved inside AND, OR and comparisons, and a comparison has its literal second. */
     public Expr normalise(Expr filter) {
@@ -166,6 +172,7 @@ public final class Filters {
 
     @SuppressWarnings("ReferenceEquality") // An expression with nothing to work out is kept, and not copied.
     private Expr foldConstants(Expr expr, Folding folding) {
+        partsFolded++;
         if (!(expr instanceof Expr.Call call)) {
             return expr;
         }

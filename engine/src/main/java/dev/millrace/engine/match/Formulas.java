@@ -46,8 +46,10 @@ final class Formulas {
 
     private final Dimensions dimensions;
     private final Implications implications;
+    private final Budget budget;
 
-    Formulas(Dimensions dimensions, Implications implications) {
+    Formulas(Dimensions dimensions, Implications implications, Budget budget) {
+        this.budget = budget;
         this.dimensions = dimensions;
         this.implications = implications;
     }
@@ -107,9 +109,11 @@ final class Formulas {
             return IntervalFunctions.bounds(function)
                     || (function.family == Scalar.Family.EXTREME && call.type() != ColumnType.VARCHAR);
         }
-        return call.operator() == Operator.IS_NULL
-                || (call.type() != ColumnType.VARCHAR
-                        && call.operands().stream().noneMatch(operand -> operand.type() == ColumnType.VARCHAR));
+        boolean hasText = call.type() == ColumnType.VARCHAR;
+        for (int at = 0; !hasText && at < call.operands().size(); at++) {
+            hasText = call.operands().get(at).type() == ColumnType.VARCHAR;
+        }
+        return !hasText || call.operator() == Operator.IS_NULL;
     }
 
     /** Whether a small range of its operands gives a small range of values. */
@@ -177,6 +181,8 @@ final class Formulas {
         } else if (expr instanceof Expr.DoubleLiteral real) {
             out.add(Double.doubleToRawLongBits(real.value()));
             return Form.CONSTANT;
+        } else if (expr instanceof Expr.Call && !budget.tryToRead(expr)) {
+            return Filters.mayFault(expr) ? Form.FALLIBLE : Form.UNKNOWN;
         }
         Membership membership = expr.type() == ColumnType.BOOLEAN ? Membership.of(expr, hasOtherWay, dimensions) : null;
         if (membership != null && membership.keys().length > 0 && !asksAboutNull(expr)) {
@@ -226,7 +232,7 @@ final class Formulas {
     }
 
     private Form writeOpaque(Expr.Call call, LongArrayList out) {
-        Set<Dimension> hazards = Hazards.of(call, dimensions);
+        Set<Dimension> hazards = Hazards.of(call, dimensions, budget);
         if (hazards == null) {
             return Form.FALLIBLE;
         }

@@ -16,19 +16,24 @@ final class Hazards {
             Instant.parse("9000-01-01T00:00:00Z").toEpochMilli();
 
     private final Dimensions dimensions;
+    private final Budget budget;
     private final Set<Dimension> found = new LinkedHashSet<>();
 
-    private Hazards(Dimensions dimensions) {
+    private Hazards(Dimensions dimensions, Budget budget) {
+        this.budget = budget;
         this.dimensions = dimensions;
     }
 
-    /** Dimensions such that the call cannot fault in a row where none of them does, or null if there are none such. */
-    static @Nullable Set<Dimension> of(Expr.Call call, Dimensions dimensions) {
-        Hazards hazards = new Hazards(dimensions);
+    /** Dimensions such that the call cannot fault in a row where none of them does, or null if none such are found. */
+    static @Nullable Set<Dimension> of(Expr.Call call, Dimensions dimensions, Budget budget) {
+        Hazards hazards = new Hazards(dimensions, budget);
         return hazards.addFor(call) ? hazards.found : null;
     }
 
     private boolean addFor(Expr.Call call) {
+        if (!budget.tryToRead(call)) {
+            return false;
+        }
         Scalar function = Scalar.calledBy(call);
         if (function == Scalar.DATE_PART
                 || function == Scalar.DATE_TRUNC

@@ -5,7 +5,10 @@ import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
 import it.unimi.dsi.fastutil.ints.IntSortedSet;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 
 /**
@@ -36,10 +39,12 @@ final class Hulls {
     }
 
     private final Dimensions dimensions;
+    private final Budget budget;
     private final Cell cell = new Cell();
     private final Intervals intervals;
 
-    Hulls(Dimensions dimensions) {
+    Hulls(Dimensions dimensions, Budget budget) {
+        this.budget = budget;
         this.dimensions = dimensions;
         intervals = new Intervals(dimensions, cell);
     }
@@ -60,18 +65,18 @@ final class Hulls {
      * @param narrower gives the boxes that a condition implies where nothing faults
      */
     List<Draft> of(Draft term, Function<Expr, Cover> narrower) {
-        if (term.formula.isEmpty()) {
+        if (term.formula.isEmpty() || budget.isSpent() || !budget.hasRoomFor(Budget.wordsOf(List.of(term)))) {
             return List.of(term);
         }
         long[] formula = term.formula.toLongArray();
         Draft hull = new Draft();
         List<Draft> boxes = List.of(term.withoutFormula());
-        List<Expr> settled = new ArrayList<>();
+        Set<Expr> settled = Collections.newSetFromMap(new IdentityHashMap<>(2));
         boolean overlaps = false;
         IntSortedSet needTaming = new IntAVLTreeSet();
         int[] tamed = null;
         int at = 0;
-        for (int index = 0; at < formula.length; at = Formulas.next(formula, at), index++) {
+        for (int index = 0; at < formula.length && !budget.isSpent(); at = Formulas.next(formula, at), index++) {
             long[] condition = Arrays.copyOfRange(formula, at, Formulas.next(formula, at));
             cell.reset(dimensions.limit());
             boolean mayFault = mayFault(condition, false);
@@ -90,8 +95,9 @@ final class Hulls {
                 hull.require(ratio.quotient().id, ratio.keys());
             }
             Cover cover = outcome == Outcome.EXACT ? Cover.EVERYTHING : narrower.apply(term.conditions.get(index));
-            if (cover.narrows() && cover.isAffordableWith(boxes)) {
-                boxes = TermPlanner.times(boxes, cover.boxes());
+            // Each box also takes the hull, and whatever is left of the formula.
+            if (cover.narrows() && budget.hasRoomForPairs(boxes, cover.boxes(), hull.words() + formula.length - at)) {
+                boxes = Draft.times(boxes, cover.boxes(), budget);
                 overlaps |= cover.overlaps();
                 outcome = cover.isExact() ? Outcome.EXACT : Outcome.ROUGH;
             }
@@ -144,7 +150,7 @@ final class Hulls {
             Dimension dimension = dimensions.get(id);
             long least = Keys.near(LEAST_POSITIVE, dimension.holdsDoubles);
             long most = Keys.near(MOST_POSITIVE, dimension.holdsDoubles);
-            if (!dimension.holdsNumbers()) {
+            if (!dimension.holdsNumbers() || budget.isSpent()) {
                 continue;
             }
             int mark = cell.mark();
@@ -162,6 +168,7 @@ final class Hulls {
 
     /** What it assumes holds until the next call. */
     private boolean mayFault(long[] condition, boolean ofTameRows) {
+        budget.spend(condition.length);
         intervals.assumeTame(ofTameRows);
         return intervals.mayFault(condition);
     }
@@ -178,7 +185,7 @@ final class Hulls {
         Outcome outcome = Outcome.NOTHING;
         for (int i = 0; i < read.length; i++) {
             Dimension dimension = dimensions.get(read[i]);
-            if (!dimension.holdsNumbers()) {
+            if (!dimension.holdsNumbers() || budget.isSpent()) {
                 continue;
             }
             Axis axis = new Axis(condition, dimension, read.length == 1);
@@ -243,6 +250,7 @@ final class Hulls {
         }
 
         Verdict judge(long one, long other) {
+            budget.spend(condition.length);
             int mark = cell.mark();
             cell.narrow(dimension.id, Math.min(one, other), Math.max(one, other));
             Verdict verdict = intervals.judge(condition);

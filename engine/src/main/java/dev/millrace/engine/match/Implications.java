@@ -1,6 +1,5 @@
 package dev.millrace.engine.match;
 
-import dev.millrace.engine.sharing.Exprs;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Operator;
 import java.util.HashMap;
@@ -14,13 +13,14 @@ final class Implications {
     private final Conditionals conditionals = new Conditionals(filters);
     private final TextClues clues = new TextClues(filters);
     private final Map<Expr, Optional<Implied>> known = new HashMap<>();
+    private final Budget budget;
 
-    /** Each that is found costs some of the filter's own size, and may lead to more. */
-    private long spareSize;
+    Implications(Budget budget) {
+        this.budget = budget;
+    }
 
-    void begin(long size) {
+    void forget() {
         known.clear();
-        spareSize = size;
     }
 
     /** Whether the index has a way to it, other than a dimension of its own. */
@@ -32,26 +32,22 @@ final class Implications {
                         || (call.operator() == Operator.LIKE && call.operands().get(1) instanceof Expr.TextLiteral));
     }
 
-    /** Null if there is nothing. The condition is neither AND nor OR. */
+    /** Null if there is nothing, or the budget is spent. The condition is neither AND nor OR. */
     @Nullable
     Implied of(Expr condition) {
-        return spareSize < 0
-                ? null
-                : known.computeIfAbsent(condition, this::find).orElse(null);
-    }
-
-    /** As {@link #of}, for one that will be planned. */
-    @Nullable
-    Implied take(Expr condition) {
-        Implied implied = of(condition);
-        spareSize--;
-        return implied;
+        return budget.tryToRead(condition)
+                ? known.computeIfAbsent(condition, this::find).orElse(null)
+                : null;
     }
 
     private Optional<Implied> find(Expr condition) {
+        long workBefore = filters.work();
         Implied implied = conditionals.of(condition);
         implied = implied != null ? implied : clues.of(condition);
-        spareSize -= implied == null ? 0 : Exprs.sizeOf(implied.condition()) / 8;
+        budget.spend(filters.work() - workBefore);
+        if (implied != null) {
+            budget.onMade(implied.condition());
+        }
         return Optional.ofNullable(implied);
     }
 }

@@ -115,8 +115,9 @@ final class Leads {
         List<Expr> operands = call.operands();
         if (call.operator() == Operator.AND || call.operator() == Operator.OR) {
             boolean isAnd = call.operator() == Operator.AND;
+            List<Expr> beside = isAnd && operands.size() <= MOST_CONDITIONS ? operands : List.of();
             return operands.stream()
-                    .map(operand -> promiseOf(operand, isAnd ? operands : List.of(), depth))
+                    .map(operand -> promiseOf(operand, beside, depth))
                     .min(isAnd ? Comparator.naturalOrder() : Comparator.reverseOrder())
                     .orElseThrow();
         } else if (call.operator() == Operator.LIKE || call.operator() == Operator.FUNCTION) {

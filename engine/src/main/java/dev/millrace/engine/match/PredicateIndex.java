@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -24,6 +25,9 @@ public final class PredicateIndex {
 
     /** A block is cut short for a {@link CheckReview} that is due after fewer rows than this. */
     private static final int MOST_ROWS_APART = 512;
+
+    /** Each is a copy of most of a filter. Further terms have all of its residual tested. */
+    private static final int MOST_CHAINS = 2;
 
     /** How far a filter may go by a {@link KeyRoute}. */
     public enum Shortcut {
@@ -60,7 +64,10 @@ public final class PredicateIndex {
             Written written = due.pop();
             Term filter = written.term();
             // One on a route is as cheap as can be, and the sink may know it as a rung.
-            if (filter.equals(all.find(filter.id)) && filter.place == null && done.add(filter)) {
+            if (filter.equals(all.find(filter.id))
+                    && filter.place == null
+                    && Budget.allowsAnotherPlanning(written)
+                    && done.add(filter)) {
                 withdraw(filter);
                 due.addAll(enter(written));
             }
@@ -71,6 +78,7 @@ public final class PredicateIndex {
     private List<Written> enter(Written written) {
         Term filter = written.term();
         TermPlanner.Plan plan = planner.plan(written.filter());
+        filter.steps += plan.steps();
         filter.held = dimensions.takeHeld();
         filter.conditions = plan.choice().hashes();
         filter.ids = IntArrays.EMPTY_ARRAY;
@@ -213,7 +221,7 @@ public final class PredicateIndex {
 
     private void addToTree(Term filter, TermPlanner.Plan plan) {
         IntArrayList ids = new IntArrayList(plan.terms().size());
-        Object2LongLinkedOpenHashMap<List<Expr>> chains = new Object2LongLinkedOpenHashMap<>(2);
+        Object2LongLinkedOpenHashMap<BitSet> chains = new Object2LongLinkedOpenHashMap<>(2);
         for (Draft draft : plan.terms()) {
             long[] box = draft.box();
             if (box == null) {
@@ -227,11 +235,12 @@ public final class PredicateIndex {
             }
             // A term without a formula settles its filter, unless the faults of the others must be counted.
             if (terms.formulas[id].length > 0 || !terms.isConclusive(id)) {
+                BitSet settled = plan.settledBy(draft);
                 terms.setResidual(
                         id,
                         chains.computeIfAbsent(
-                                plan.residualOf(draft),
-                                (List<Expr> left) -> residuals.acquire(left, terms.targets[id])));
+                                chains.size() < MOST_CHAINS || chains.containsKey(settled) ? settled : new BitSet(),
+                                (BitSet known) -> residuals.acquire(plan.residualWithout(known), terms.targets[id])));
             }
             inserter.insert(id);
         }

@@ -19,6 +19,9 @@ public final class Term {
     /** The chains of residuals that its terms have. */
     long[] residuals = LongArrays.EMPTY_ARRAY;
 
+    /** What all its plannings have taken of their {@link Budget}s. */
+    long steps;
+
     int[] ids = IntArrays.EMPTY_ARRAY;
     KeyRoute.@Nullable Place place;
 

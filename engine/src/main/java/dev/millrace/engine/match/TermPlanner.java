@@ -7,32 +7,50 @@ import dev.millrace.sql.plan.Operator;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 
-/** Plans a {@linkplain Filters normalised} filter as terms. Their total size stays within a few times the filter's own. */
+/** Plans a {@linkplain Filters normalised} filter as terms, as far as its {@link Budget} goes. */
 final class TermPlanner {
-    /** How many times its own size, in columns, literals and operators, an AND of ORs may get by being multiplied out. */
+    /** How many times its own size an AND of ORs may get by being multiplied out. Further terms would seldom pay. */
     private static final int GROWTH = 8;
 
     private static final int FREE_SIZE = 256;
     private static final int MOST_KEPT_APART = 4;
     private static final int DEEPEST = 24;
 
-    /** What one of those may take in a term. */
-    private static final int WORDS_EACH = 3;
+    /** What a column, literal or operator may take in a formula. */
+    private static final int WORDS_EACH = 2;
 
     /**
      * @param overlaps whether a row may be in the boxes of several terms
      * @param sharesFaults whether such a row may meet faults that one of those terms does not know of
      * @param residual the filter's conditions that the terms' boxes do not settle
      */
-    record Plan(List<Draft> terms, boolean overlaps, boolean sharesFaults, List<Expr> residual, Leads.Choice choice) {
-        /** What is left to test for a row in the term's box. */
-        List<Expr> residualOf(Draft term) {
-            List<Expr> left = residual.stream()
-                    .filter(condition -> !term.settled.contains(condition))
+    record Plan(
+            List<Draft> terms,
+            boolean overlaps,
+            boolean sharesFaults,
+            List<Expr> residual,
+            Leads.Choice choice,
+            long steps) {
+        /** The places in the residual of the conditions that hold for every row in the term's box. */
+        BitSet settledBy(Draft term) {
+            BitSet settled = new BitSet();
+            for (int at = 0; !term.settled.isEmpty() && at < residual.size(); at++) {
+                settled.set(at, term.settled.contains(residual.get(at)));
+            }
+            return settled;
+        }
+
+        /** What is left to test without those. */
+        List<Expr> residualWithout(BitSet settled) {
+            List<Expr> left = IntStream.range(0, residual.size())
+                    .filter(at -> !settled.get(at))
+                    .mapToObj(residual::get)
                     .toList();
             return left.isEmpty() ? List.of(Literals.TRUE) : left;
         }
@@ -42,8 +60,9 @@ final class TermPlanner {
     private final Formulas formulas;
     private final TextConditions texts;
     private final Hulls hulls;
-    private final Implications implications = new Implications();
-    final Leads leads = new Leads(implications);
+    private final Budget budget;
+    private final Implications implications;
+    final Leads leads;
 
     /** Of the filter in hand. */
     private boolean mayOverlap;
@@ -59,33 +78,43 @@ final class TermPlanner {
 
     TermPlanner(Dimensions dimensions) {
         this.dimensions = dimensions;
-        formulas = new Formulas(dimensions, implications);
+        budget = new Budget(dimensions);
+        implications = new Implications(budget);
+        leads = new Leads(implications);
+        formulas = new Formulas(dimensions, implications, budget);
         texts = new TextConditions(dimensions);
-        hulls = new Hulls(dimensions);
+        hulls = new Hulls(dimensions, budget);
     }
 
     Plan plan(Expr filter) {
         List<Expr> residual = new ArrayList<>();
         mayOverlap = false;
-        implications.begin((long) GROWTH * Exprs.sizeOf(filter) + FREE_SIZE);
+        budget.begin(filter);
         Leads.Choice choice = leads.choose(filter);
         List<Draft> alternatives = allOf(Filters.operandsOf(Operator.AND, filter), choice.checks(), residual);
         boolean overlaps = mayOverlap && alternatives.size() > 1;
         List<Draft> terms = new ArrayList<>();
-        alternatives.forEach(term -> terms.addAll(hulls.of(term, this::coverOf)));
+        budget.keep(Budget.wordsOf(alternatives));
+        for (Draft term : alternatives) {
+            long wordsBefore = Budget.wordsOf(List.of(term));
+            List<Draft> narrowed = hulls.of(term, this::coverOf);
+            budget.keep(Budget.wordsOf(narrowed) - wordsBefore);
+            terms.addAll(narrowed);
+        }
         leftWhole.clear();
-        implications.begin(0);
+        implications.forget();
         return new Plan(
                 terms,
                 overlaps || terms.stream().anyMatch(term -> term.overlaps),
                 (overlaps || terms.stream().anyMatch(term -> term.sharesFaults))
                         && residual.stream().anyMatch(Filters::mayFault),
                 residual,
-                choice);
+                choice,
+                budget.steps());
     }
 
     private Cover coverOf(Expr condition) {
-        if (leftWhole.contains(condition)) {
+        if (!budget.tryToRead(condition) || leftWhole.contains(condition)) {
             return Cover.EVERYTHING;
         }
         covers = true;
@@ -107,6 +136,8 @@ final class TermPlanner {
         for (Expr condition : conditions) {
             size += Exprs.sizeOf(condition);
         }
+        budget.spend(size);
+        long sizeLeft = size;
         List<Draft> product = List.of(new Draft());
         boolean mayHaveFaulted = false;
         for (Expr condition : texts.takeRanges(conditions, checks, covers, product.get(0))) {
@@ -116,15 +147,19 @@ final class TermPlanner {
                     : mayHaveFaulted ? List.of(formulaOf(condition)) : choicesOf(condition);
             mayHaveFaulted = mayHaveFaulted || (!covers && Filters.mayFault(condition));
             // Each term also takes the other conditions.
-            if (choices.size() > 1
-                    && (long) product.size() * choices.size() * (size - Exprs.sizeOf(condition))
-                            > GROWTH * size + FREE_SIZE) {
+            int ownSize = Exprs.sizeOf(condition);
+            sizeLeft -= ownSize;
+            boolean isTooMany = choices.size() > 1
+                    && (long) product.size() * choices.size() * (size - ownSize) > GROWTH * size + FREE_SIZE;
+            if (isTooMany
+                    || ((choices.size() > 1 || covers)
+                            && !budget.hasRoomForPairs(product, choices, covers ? 0 : WORDS_EACH * sizeLeft))) {
                 choices = leaveWhole(condition);
             }
             if (choices.stream().anyMatch(choice -> !choice.formula.isEmpty())) {
                 residual.add(condition);
             }
-            product = times(product, choices);
+            product = Draft.times(product, choices, budget);
         }
         return product;
     }
@@ -140,6 +175,9 @@ final class TermPlanner {
         List<Draft> choices = new ArrayList<>();
         Int2ObjectLinkedOpenHashMap<List<long[]>> setsByDimension = new Int2ObjectLinkedOpenHashMap<>();
         for (Expr alternative : alternatives) {
+            if (budget.isSpent()) {
+                return leaveWhole(condition);
+            }
             for (Draft choice : allOf(alternative)) {
                 int dimension = choice.onlyDimension();
                 if (dimension < 0) {
@@ -166,10 +204,7 @@ final class TermPlanner {
                 mayOverlap |= setsByDimension.size() > 1;
             }
         }
-        // Growth at each level of a deep nest would compound.
-        return wordsOf(choices) > WORDS_EACH * ((long) GROWTH * Exprs.sizeOf(condition) + FREE_SIZE)
-                ? leaveWhole(condition)
-                : choices;
+        return choices;
     }
 
     private List<Draft> leaveWhole(Expr condition) {
@@ -190,7 +225,7 @@ final class TermPlanner {
         } else if (texts.requireParts(condition, draft)) {
             return List.of(draft);
         }
-        Implied implied = covers && depth < DEEPEST ? implications.take(condition) : null;
+        Implied implied = covers && depth < DEEPEST ? implications.of(condition) : null;
         if (implied == null || !implied.isExact()) {
             draft.and(formulaOf(condition));
         }
@@ -200,7 +235,7 @@ final class TermPlanner {
         depth++;
         List<Draft> choices = allOf(implied.condition());
         depth--;
-        return times(List.of(draft), choices);
+        return Draft.times(List.of(draft), choices, budget);
     }
 
     /** Its faults matter to the index only if a condition that is no check comes after it. */
@@ -222,23 +257,5 @@ final class TermPlanner {
         }
         draft.conditions.add(condition);
         return draft;
-    }
-
-    static List<Draft> times(List<Draft> firsts, List<Draft> seconds) {
-        List<Draft> product = new ArrayList<>(firsts.size() * seconds.size());
-        for (Draft first : firsts) {
-            for (Draft second : seconds) {
-                product.add((seconds.size() == 1 ? first : new Draft().and(first)).and(second));
-            }
-        }
-        return product;
-    }
-
-    static long wordsOf(List<Draft> drafts) {
-        long words = 0;
-        for (Draft draft : drafts) {
-            words += draft.words();
-        }
-        return words;
     }
 }

@@ -8,7 +8,8 @@
  *
  * <p>A formula is given the box that it implies, which is its {@linkplain dev.millrace.engine.match.Hulls hull}. That comes from interval
  * arithmetic, or from a simpler condition that it {@linkplain dev.millrace.engine.match.Implied implies}. Of a filter's costly conditions,
- * only its {@linkplain dev.millrace.engine.match.Leads lead} is planned so at first.
+ * only its {@linkplain dev.millrace.engine.match.Leads lead} is planned so at first. All planning draws on the filter's
+ * {@linkplain dev.millrace.engine.match.Budget budget}.
  *
  * <p>Terms are kept in a tree that cuts the space of rows into <em>cells</em>. Each leaf lists the terms that a row in its cell
  * can pass, which interval arithmetic decides for a formula. A leaf is split only once rows have wasted more tests in it than a split

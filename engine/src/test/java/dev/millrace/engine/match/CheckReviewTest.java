@@ -10,7 +10,8 @@ class CheckReviewTest {
     private static final int FILTERS = 10_000;
 
     private final Residuals residuals = new Residuals();
-    private final CheckReview review = new CheckReview(new Leads(new Implications()), residuals);
+    private final CheckReview review =
+            new CheckReview(new Leads(new Implications(new Budget(new Dimensions()))), residuals);
 
     /** Each review reads every filter. */
     @Test

@@ -61,6 +61,10 @@ final class IndexRig implements MatchSink {
                 new Fold(text, filter, index.add(filter, template, folds.next(), PredicateIndex.Shortcut.BY_LADDER)));
     }
 
+    Term termOf(int slot) {
+        return folds.get(slot).term;
+    }
+
     int depth() {
         return index.tree.depth();
     }
