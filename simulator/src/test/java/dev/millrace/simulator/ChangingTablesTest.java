@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.millrace.cluster.Node;
 import dev.millrace.cluster.delivery.Subscription;
+import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.records.Limits;
+import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.ResultValues;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.ByteReader;
@@ -162,6 +164,8 @@ class ChangingTablesTest {
     @CsvSource(delimiterString = "=>", textBlock = """
             ALTER TABLE t COMMIT REPLACE => that it gave
             ALTER TABLE t START REPLACE => write BEGIN REPLACE
+            ALTER TABLE t ROLLBACK REPLACE 'x' EXPECTING 1 ROW => write COMMIT REPLACE
+            ALTER TABLE t COMMIT REPLACE 'x' EXPECTING 99999999999999999999 ROWS => too large
             ALTER TABLE s BEGIN REPLACE => is a stream, and not a table
             ALTER TABLE t ADD feeder VARCHAR => feeder
             """)
@@ -183,6 +187,24 @@ class ChangingTablesTest {
         scene.world.runFor(15_000);
 
         assertThatThrownBy(() -> commit(staged)).hasMessageContaining("may have lost some of the new rows");
+    }
+
+    @Test
+    void aCommitThatStatesItsRowsNeedsJustSoManyAndMayBeRepeated() {
+        String staged = begin();
+        String commit = "ALTER TABLE t COMMIT REPLACE '" + staged + "' EXPECTING %d ROWS";
+        load(staged, "id,feeder\n1,11\n1,12");
+        assertThatThrownBy(() -> scene.sql(2, commit.formatted(3))).hasMessageContaining("has 2 rows, and not 3");
+        assertThatThrownBy(() -> scene.sql(2, commit.formatted(1))).hasMessageContaining("has 2 rows, and not 1");
+        probe(1, 2);
+        load(staged, "id,feeder\n3,33");
+        ProducerNumber number = new ProducerNumber("job", 0);
+        List<StatementResult> first = scene.await(scene.node(2).sql(commit.formatted(3), number));
+        scene.world.runFor(60_000);
+        probe(1, 2);
+
+        assertThat(scene.await(scene.node(1).sql(commit.formatted(3), number))).isEqualTo(first);
+        assertThat(valuesOf("j")).containsExactly(10L, 20L, 12L, -1L);
     }
 
     @Test

@@ -41,7 +41,8 @@ public sealed interface Statement
                 Statement.Ownership,
                 Statement.Apply,
                 Statement.SetRetention,
-                Statement.ReplaceRows {
+                Statement.ReplaceRows,
+                Statement.CountedCommit {
 
     int line();
 
@@ -167,6 +168,14 @@ public sealed interface Statement
             BEGIN,
             COMMIT,
             ROLLBACK
+        }
+    }
+
+    /** COMMIT REPLACE with EXPECTING, which says how many rows were acknowledged since the BEGIN. */
+    record CountedCommit(ReplaceRows commit, long rows) implements Statement {
+        @Override
+        public int line() {
+            return commit.line();
         }
     }
 

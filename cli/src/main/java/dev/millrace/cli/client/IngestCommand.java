@@ -155,7 +155,7 @@ public final class IngestCommand extends ClientCommand {
                                 + "that names all of the table's columns");
             }
             isCommitting = true;
-            replacement.commit();
+            replacement.commit(accepted);
         } catch (MillraceException error) {
             throw Replacement.explain(error, isCommitting);
         }

@@ -35,8 +35,9 @@ final class Replacement implements AutoCloseable {
         return staged;
     }
 
-    void commit() {
-        client.sql(alter + " COMMIT REPLACE '" + staged + "'");
+    /** @param rows how many the cluster has acknowledged */
+    void commit(long rows) {
+        client.sql(alter + " COMMIT REPLACE '" + staged + "' EXPECTING " + rows + " ROWS");
         isOver = true;
     }
 

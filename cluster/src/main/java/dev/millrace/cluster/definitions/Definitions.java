@@ -94,6 +94,8 @@ final class Definitions {
                     write.name(), write.line(), checksumOf(write.schema()), write.rows(), write.kept());
         } else if (statement instanceof Statement.ReplaceRows replace) {
             return new Definition.OfReplacement(replace);
+        } else if (statement instanceof Statement.CountedCommit counted) {
+            return new Definition.OfReplacement(counted.commit());
         } else if (statement instanceof Statement.RepeatQuery repeat) {
             return new Definition.OfRepeat(repeat);
         } else if (statement instanceof Statement.HandleAlarm handle) {

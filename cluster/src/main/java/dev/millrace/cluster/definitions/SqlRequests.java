@@ -183,7 +183,7 @@ public final class SqlRequests {
                 request.caller().require(Role.DEFINE);
             }
             if (statements.stream()
-                    .anyMatch(each -> each instanceof Statement.WriteRows || each instanceof Statement.ReplaceRows)) {
+                    .anyMatch(each -> each instanceof Statement.WriteRows || WrittenRows.replacementIn(each) != null)) {
                 request.caller().require(Role.INGEST);
             }
             if (statements.stream()
@@ -206,8 +206,11 @@ public final class SqlRequests {
                     .toList();
             return () -> inquiries.answer(asked, request.reply());
         }
-        if (!viewIsFresh && defined.all().stream().anyMatch(Definition.OfRepeat.class::isInstance)) {
-            // Unless it is a repeat, the sequencer gives its error, which may be due only to this view's age.
+        if (!viewIsFresh
+                && (statements.get(0) instanceof Statement.CountedCommit
+                        || defined.all().stream().anyMatch(Definition.OfRepeat.class::isInstance))) {
+            // An old view may lack staged rows. And unless it is a repeat, the sequencer gives its error, which may be
+            // due only to this view's age.
             return () ->
                     ticks.answerAfterFreshTick(() -> compile(request, true), request.reply()::completeExceptionally);
         }
@@ -289,7 +292,7 @@ public final class SqlRequests {
     private static @Nullable String newInNinthEdition(Statement statement) {
         if (statement instanceof Statement.Guarded guarded) {
             return newInNinthEdition(guarded.statement());
-        } else if (statement instanceof Statement.ReplaceRows) {
+        } else if (WrittenRows.replacementIn(statement) != null) {
             return "replacing a table's rows";
         } else if (statement instanceof Statement.AlterStream alter) {
             return alter.before().isTable() ? "ALTER TABLE" : null;
@@ -329,7 +332,7 @@ public final class SqlRequests {
             long bytes,
             WrittenRows rows,
             Consumer<Outcome> then) {
-        MillraceException refusal = rows.refusal(tables, held);
+        MillraceException refusal = rows.refusal(ticks.view(), tables, held);
         if (refusal != null) {
             refuseForGood(request, refusal, true);
             return;

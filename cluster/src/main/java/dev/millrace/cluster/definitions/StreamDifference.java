@@ -51,7 +51,7 @@ final class StreamDifference {
             List<Rule> own = before == null ? new ArrayList<>() : before.rules;
             own.add(rule);
             Statement meaning = meanings.next();
-            if (meaning instanceof Statement.ReplaceRows) {
+            if (WrittenRows.replacementIn(meaning) != null) {
                 throw rule.refusal(
                         ErrorCode.BAD_SQL,
                         "a table's rows are no definition; replace them with 'millrace ingest --replace'");

@@ -1,6 +1,7 @@
 package dev.millrace.simulator.measured;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.millrace.cluster.access.Witnesses;
 import dev.millrace.cluster.delivery.Cursor;
@@ -51,6 +52,55 @@ final class WitnessTest {
         assertThat(lossesIn(live, "plain")).singleElement().matches(told -> told.covers(lostAt));
         assertThat(desk.view(0).sourceLosses().all()).hasSize(2);
         assertThat(desk.raised("low", "dark")).allMatch(now -> now.keys().gap());
+    }
+
+    @Test
+    void aWritersProofReachesReadersThatCameBackBeforeIt() {
+        long lostAt = stopAll() + STOP_MS / 2;
+        long resumedAt = desk.now();
+        List<ResultLine> connected = desk.follow(new Cursor("plain", resumedAt), new Cursor("dark", resumedAt));
+        desk.world.runFor(5000);
+        long leftAt = desk.view(0).time();
+        hear(lostAt, null);
+        desk.world.runFor(5000);
+
+        assertThat(lossesIn(connected, "plain")).singleElement().matches(told -> told.covers(lostAt));
+        assertThat(lossesIn(connected, "dark")).singleElement().matches(told -> told.covers(lostAt));
+        assertThat(lossesIn(desk.follow(new Cursor("plain", leftAt)), "plain")).hasSize(1);
+        assertThat(lossesIn(desk.follow(new Cursor("plain", desk.now())), "plain"))
+                .as("a reader that begins afterwards")
+                .isEmpty();
+    }
+
+    @Test
+    void bothProofsReachAStreamAndItsQueriesThatWereCreatedAgain() {
+        long lostAt = stopAll() + STOP_MS / 2;
+        desk.sql("""
+                CREATE STREAM again (ts TIMESTAMP, kw BIGINT, WATERMARK FOR ts AS ts);
+                CREATE ALARM sag ON again PER kw RAISE WHEN kw < 5;
+                CREATE QUERY load AS SELECT SUM(kw) FROM TUMBLE(again, ts, INTERVAL '1' SECOND) GROUP BY window_end""");
+        List<ResultLine> own =
+                desk.follow(new Cursor("sag", lostAt).withWitness(lostAt), new Cursor("load", 0L).withWitness(lostAt));
+        assertThat(lossesIn(own, "sag")).singleElement().matches(told -> told.covers(lostAt));
+        assertThat(lossesIn(own, "load")).hasSize(1);
+        hear(lostAt, null);
+
+        assertThat(lossesIn(desk.follow(new Cursor("sag", 0L)), "sag")).hasSize(1);
+        assertThat(lossesIn(desk.follow(new Cursor("load", 0L)), "load")).hasSize(1);
+        assertThat(desk.raised("sag")).allMatch(now -> now.keys().gap());
+    }
+
+    @Test
+    void aProofRefusesTheReplacementsThatWereBegunBeforeTheLoss() {
+        desk.sql("CREATE TABLE early (id INT PRIMARY KEY); CREATE TABLE later (id INT PRIMARY KEY)");
+        String early = desk.sql("ALTER TABLE early BEGIN REPLACE").get(0).name();
+        long lostAt = stopAll() + STOP_MS / 2;
+        String later = desk.sql("ALTER TABLE later BEGIN REPLACE").get(0).name();
+        hear(lostAt, null);
+
+        assertThatThrownBy(() -> desk.sql("ALTER TABLE early COMMIT REPLACE '" + early + "'"))
+                .hasMessageContaining("may have lost some of the new rows");
+        assertThat(desk.sql("ALTER TABLE later COMMIT REPLACE '" + later + "'")).hasSize(1);
     }
 
     @Test

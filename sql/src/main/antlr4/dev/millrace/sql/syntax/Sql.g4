@@ -14,7 +14,7 @@ statement
     | (ACKNOWLEDGE | CLEAR) ALARM name (WHERE where=condition)? EOF       # handleAlarm
     | SHELVE ALARM name (WHERE where=condition)? hold EOF                 # handleAlarm
     | ALTER (STREAM | TABLE) name ADD COLUMN? column (',' ADD COLUMN? column)* EOF # alterStream
-    | ALTER TABLE name step=IDENTIFIER REPLACE staged=STRING? EOF         # replaceRows
+    | ALTER TABLE name step=IDENTIFIER REPLACE (staged=STRING (EXPECTING count=INTEGER unit=IDENTIFIER)?)? EOF # replaceRows
     | ALTER STREAM name SET '(' setting (',' setting)* ')' EOF            # setRetention
     | CREATE TABLE ifAbsent? table=name '(' tableColumn (',' tableColumn)*
       (',' PRIMARY KEY '(' key+=name (',' key+=name)* ')' (NOT ENFORCED)?)? ')' settings? EOF # createTable

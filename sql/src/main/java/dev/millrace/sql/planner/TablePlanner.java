@@ -41,7 +41,7 @@ final class TablePlanner {
                 settings.priority());
     }
 
-    static Statement.ReplaceRows plan(ReplaceRowsContext replace) {
+    static Statement plan(ReplaceRowsContext replace) {
         Step step = Arrays.stream(Step.values())
                 .filter(each -> each.name().equals(Tokens.keyword(replace.step)))
                 .filter(each -> (each == Step.BEGIN) == (replace.staged == null))
@@ -50,11 +50,22 @@ final class TablePlanner {
                         () -> SqlErrors.bad(
                                 replace.step,
                                 "write BEGIN REPLACE, and then COMMIT REPLACE or ROLLBACK REPLACE with the 'name' that it gave"));
-        return new Statement.ReplaceRows(
+        Statement.ReplaceRows plain = new Statement.ReplaceRows(
                 Tokens.name(replace.name()),
                 replace.start.getLine(),
                 step,
                 replace.staged == null ? "" : Tokens.unquote(replace.staged));
+        if (replace.count == null) {
+            return plain;
+        }
+        if (step != Step.COMMIT || !List.of("ROW", "ROWS").contains(Tokens.keyword(replace.unit))) {
+            throw SqlErrors.bad(replace.count, "write COMMIT REPLACE 'name' EXPECTING so many ROWS");
+        }
+        try {
+            return new Statement.CountedCommit(plain, Long.parseLong(replace.count.getText()));
+        } catch (NumberFormatException tooLarge) {
+            throw SqlErrors.bad(replace.count, "the number of rows is too large");
+        }
     }
 
     private static List<Integer> keyOf(CreateTableContext create, Schema declared) {

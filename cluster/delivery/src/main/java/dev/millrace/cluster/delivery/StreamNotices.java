@@ -179,14 +179,20 @@ final class StreamNotices {
         }
     }
 
-    /** A reader can choose any witness, so its proof is told to nobody else. */
+    /**
+     * A reader can choose any witness, so its proof is told to nobody else. A query that began after the break may have been created again in
+     * place of the one that the reader followed, so its stretch reaches to its start.
+     */
     private void hearWitnesses() {
         Map<Long, List<Track>> due = witnesses.headMap(view.time());
         Map<Gap, List<Audience>> byBreak = new LinkedHashMap<>();
         due.forEach((witness, some) -> {
             Gap lost = view.losses().breakAround(witness);
             if (lost != null) {
-                byBreak.computeIfAbsent(lost, none -> new ArrayList<>()).addAll(livesOf(some));
+                for (Audience each : livesOf(some)) {
+                    Gap told = new Gap(lost.from(), Math.max(lost.to(), Lives.countsFrom(each.life) + 1));
+                    byBreak.computeIfAbsent(told, none -> new ArrayList<>()).add(each);
+                }
             }
         });
         due.clear();

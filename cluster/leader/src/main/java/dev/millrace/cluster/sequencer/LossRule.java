@@ -8,10 +8,12 @@ import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.ShardId;
+import dev.millrace.cluster.view.Staging;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.time.Gap;
+import dev.millrace.engine.time.rules.Level10;
 import dev.millrace.engine.time.rules.Level3;
 import dev.millrace.engine.time.rules.Level5;
 import dev.millrace.engine.time.rules.Level6;
@@ -95,7 +97,10 @@ final class LossRule {
         }
     }
 
-    /** Any stream may have had records in the lost ticks, also from writers that keep no witness. */
+    /**
+     * Any stream may have had records in the lost ticks, also from writers that keep no witness, and also one that has been created again since.
+     * The loss is told as reaching to its proof, since only then does it reach past every cursor that was given out before.
+     */
     private void hear(Submission.Witness witness) {
         Gap between = view.losses().breakAround(witness.acceptedAt());
         if (between == null || view.losses().isWitnessed(between)) {
@@ -103,10 +108,13 @@ final class LossRule {
         }
         make.accept(new Change.LossWitnessed(between));
         audit.addLostEnd(between.from(), view.time());
+        boolean reachesProof = view.follows(Level10.WITNESSED_LOSSES_REACH_THEIR_PROOF);
+        long end = reachesProof ? view.time() + 1 : between.to();
         for (StreamInfo stream : view.catalog().liveStreams()) {
-            if (!stream.schema().isDerived() && stream.createdAt() <= between.from()) {
-                long to = Math.max(
-                        between.to(), view.sourceLosses().lastOf(stream.id()).to() + 1);
+            boolean mayHaveHadRows =
+                    stream.createdAt() <= between.from() || (reachesProof && !Staging.isStaged(stream));
+            if (!stream.schema().isDerived() && mayHaveHadRows) {
+                long to = Math.max(end, view.sourceLosses().lastOf(stream.id()).to() + 1);
                 make.accept(new Change.SourceLost(stream.id(), new Gap(between.from(), to)));
             }
         }

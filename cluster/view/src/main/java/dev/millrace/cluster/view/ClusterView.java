@@ -431,6 +431,16 @@ public final class ClusterView {
         return sourceLosses;
     }
 
+    /**
+     * Whether the stream may lack a row that was sent to it at or after this time, by any kind of loss: one that was accepted, a lost end of the
+     * log, a rollback that a witness proved, a source's own, or a rejection. Whatever is about to rely on having all the rows asks this.
+     */
+    public boolean mayHaveLostRows(int streamId, long since) {
+        return losses().latestAt() >= since
+                || sourceLosses.lastOf(streamId).to() > since
+                || sourceLosses.lastRejectionOf(streamId).to() > since;
+    }
+
     /** A view that has reached this time knows every stall, loss and rejection that this one does. */
     public long noticesChangedAt() {
         return noticesChangedAt;

@@ -4,7 +4,8 @@ import dev.millrace.engine.time.Edition;
 
 /** The rules that came with release 0.7.0. */
 public enum Level10 implements NewRule {
-    ;
+    REPLACEMENTS_HEED_EVERY_LOSS,
+    WITNESSED_LOSSES_REACH_THEIR_PROOF;
 
     @Override
     public Edition edition() {

@@ -6,6 +6,7 @@ import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Staging;
 import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.cluster.view.StreamInfo;
+import dev.millrace.engine.time.rules.Level10;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
 import dev.millrace.sql.Statement;
@@ -93,7 +94,9 @@ final class StagingDrafts {
     }
 
     private StatementResult commit(StreamInfo table, StreamInfo staged, int line) {
-        if (view.losses().latestAt() >= staged.createdAt()) {
+        if (view.follows(Level10.REPLACEMENTS_HEED_EVERY_LOSS)
+                ? view.mayHaveLostRows(staged.id(), staged.createdAt())
+                : view.losses().latestAt() >= staged.createdAt()) {
             throw Draft.refusal(
                     ErrorCode.DATA_LOST,
                     line,
