@@ -173,7 +173,10 @@ public final class Node implements Backend {
 
     @Override
     public void noteFollower(ProducerNumber number) {
-        environment.loop().executeSoon(() -> parts.entrance.noteFollower(number));
+        environment.loop().executeSoon(() -> {
+            parts.entrance.noteFollower(number);
+            parts.timedProducers.noteChooser(number);
+        });
     }
 
     @Override

@@ -78,8 +78,10 @@ final class Doubts {
         words.put(vouch.memberId(), new Word(nowMs, nowMs - vouch.overdueMs(), hasRequests, false));
     }
 
-    /** For a new leader. The last one may itself be the node that has stalled. */
-    void presumeSilentFor(long silenceMs) {
+    /** For a new leader. The last one may itself be the node that has stalled. If it left a doubt in the log, that goes on. */
+    void presumeSilentSince(long previousTime, long time) {
+        long sealed = view.sealedThrough();
+        long silenceMs = time - (sealed < view.time() ? sealed - LEEWAY_MS : previousTime);
         long nowMs = clock.steadyMs();
         for (Member member : view.members()) {
             if (member.up()) {
@@ -88,8 +90,8 @@ final class Doubts {
         }
     }
 
-    /** For each proposal. */
-    void review(Signs signs, Consumer<Decision> decide) {
+    /** For each proposal, with how long the producers of silent members may have been waiting. */
+    void review(Signs signs, long producersMs, Consumer<Decision> decide) {
         long nowMs = clock.steadyMs();
         words.entrySet().removeIf(each -> !matters(view.member(each.getKey()), each.getValue()));
         for (int memberId : stalledAt(nowMs)) {
@@ -101,8 +103,8 @@ final class Doubts {
         words.values()
                 .removeIf(word -> nowMs - word.heardAtMs > (word.isPresumed && !isClear(word) ? LONGEST_MS : KEPT_MS));
         long doubtMs = words.values().stream()
-                .mapToLong(word -> Math.min(LONGEST_MS, nowMs - word.throughMs) - LEEWAY_MS)
-                .reduce(0, Math::max);
+                .mapToLong(word -> Math.min(word.isPresumed ? KEPT_MS : LONGEST_MS, nowMs - word.throughMs) - LEEWAY_MS)
+                .reduce(Math.min(LONGEST_MS, producersMs) - LEEWAY_MS, Math::max);
         if (doubtMs > 0) {
             decide.accept(new Decision.Doubt(doubtMs));
         }

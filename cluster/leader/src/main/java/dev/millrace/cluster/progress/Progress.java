@@ -10,6 +10,7 @@ import dev.millrace.cluster.ticks.Vouch;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Patience;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Hears the nodes for the parts of this package, and has each review every proposal. */
@@ -21,6 +22,8 @@ public final class Progress {
     private static final long STALLED_TICKS_MS = 400;
 
     private final ClusterView view;
+    private final Sightings sightings;
+    private final Proofs proofs;
     private final Serving serving;
     private final Doubts doubts;
     private final Silences silences;
@@ -31,15 +34,19 @@ public final class Progress {
     /** The view is the sequencer's own. */
     public Progress(Clock clock, Messenger messenger, ClusterView view, ProducerProgress producers) {
         this.view = view;
-        serving = new Serving(view, producers);
+        sightings = new Sightings(view, producers);
+        proofs = new Proofs(view, producers);
+        serving = new Serving(view, producers, proofs, sightings);
         doubts = new Doubts(clock, view, messenger::isRefusedBy);
         silences = new Silences(clock, messenger, view, serving, doubts);
-        waits = new Waits(view, producers);
+        waits = new Waits(view, proofs, serving);
         sickness = new Sickness(view, producers, silences);
     }
 
     public void onLeaderChanged() {
         isNewLeader = true;
+        sightings.onLeaderChanged();
+        proofs.onLeaderChanged();
         serving.onLeaderChanged();
         doubts.onLeaderChanged();
         silences.onLeaderChanged();
@@ -48,7 +55,7 @@ public final class Progress {
 
     /** For a voter that may come to lead. */
     public void onLeadersReport(NodeReport report) {
-        serving.noteLastWords(report);
+        sightings.add(report);
     }
 
     public void hear(List<Envelope> envelopes, List<NodeReport> reports, List<Vouch> vouches) {
@@ -60,8 +67,10 @@ public final class Progress {
             }
         }
         for (NodeReport report : reports) {
-            serving.onReport(report);
-            silences.onReport(report);
+            if (!sightings.isOvertaken(report)) {
+                Optional.ofNullable(sightings.add(report)).ifPresent(member -> serving.onReport(member, report));
+                silences.onReport(report);
+            }
         }
         envelopes.forEach(waits::onSubmission);
     }
@@ -75,15 +84,17 @@ public final class Progress {
             if (isNewLeader) {
                 // Silences now count from zero, which only the most patient streams can afford.
                 signs.addForAll(Patience.MOST_MS);
-                doubts.presumeSilentFor(gapMs);
+                doubts.presumeSilentSince(previousTime, time);
             }
         }
         isNewLeader = false;
         silences.review(time, signs, decide);
-        doubts.review(signs, decide);
+        doubts.review(signs, silences.doubtMsAt(time), decide);
         serving.review(time, decide);
         signs.decide(decide);
         waits.review(time, signs, decide);
+        sightings.review(time);
+        proofs.review(time);
     }
 
     /** For the cluster's status. */

@@ -4,14 +4,12 @@ import dev.millrace.cluster.sequencer.ProducerProgress;
 import dev.millrace.cluster.sequencer.commands.Decision;
 import dev.millrace.cluster.sequencer.watermarks.HoldRule;
 import dev.millrace.cluster.ticks.NodeReport;
-import dev.millrace.cluster.ticks.NodeReport.Sighting;
 import dev.millrace.cluster.ticks.Vouch;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Patience;
 import dev.millrace.cluster.view.Stranded.Sender;
-import dev.millrace.records.Watermark;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,145 +17,154 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the view's list of the producers that each member serves. One joins it with its first request, and leaves when the member no longer
- * expects it, or once it has been heard elsewhere.
+ * expects it, or once it has moved to another.
  */
 final class Serving {
     /** A request that comes elsewhere sooner than this may be a copy, from a producer that will stay where it was. */
     private static final long MOVED_AFTER_MS = 1_000;
 
-    private record Seen(int memberId, long at) {
-        Seen orLater(Seen other) {
-            return other.at > at ? other : this;
-        }
-    }
+    /** What this leader has seen of a producer since its member fell silent. */
+    private static final class Watch {
+        /** None of its rows can have been waiting for longer than since then. */
+        long clearAt;
 
-    /**
-     * A member's last report.
-     *
-     * @param dueAt for each sender, the time until which a request elsewhere does not show that it has left
-     */
-    private record LastWords(long time, Map<Sender, Long> dueAt) {}
+        /** Since when it has used only other members, with no hole in its numbers. It is 0 while that is not so. */
+        long movedAt;
+
+        /** When a request of its own last came so late that it may have gone to the member first. */
+        long heldUpAt;
+    }
 
     private final ClusterView view;
     private final ProducerProgress producers;
+    private final Proofs proofs;
+    private final Sightings sightings;
 
-    /** The newest request that any member has reported. These are never iterated. */
-    private final Map<Sender, Seen> seenOnStream = new HashMap<>();
+    /** By the ids of silent members. */
+    private final Map<Integer, Map<Sender, Watch>> watches = new HashMap<>();
 
-    private final Map<Long, Seen> seenAtAll = new HashMap<>();
-
-    /** By member id. */
-    private final Map<Integer, LastWords> lastWords = new HashMap<>();
+    /** By member id, when this leader heard of each sender that the member's reports may be too old to name. */
+    private final Map<Integer, Map<Sender, Long>> announcedAt = new HashMap<>();
 
     /** By member id, whether it serves each sender of which the view says otherwise. */
     private final Map<Integer, Map<Sender, Boolean>> unrecorded = new TreeMap<>();
 
-    private long clearedAt;
+    private long leadsSince;
 
-    Serving(ClusterView view, ProducerProgress producers) {
+    Serving(ClusterView view, ProducerProgress producers, Proofs proofs, Sightings sightings) {
         this.view = view;
         this.producers = producers;
+        this.proofs = proofs;
+        this.sightings = sightings;
     }
 
-    /** A report from an earlier term says nothing of a member's last minutes. */
     void onLeaderChanged() {
         unrecorded.clear();
-        lastWords.values().removeIf(last -> view.time() - last.time > MOVED_AFTER_MS);
+        watches.clear();
+        announcedAt.clear();
+        leadsSince = Long.MAX_VALUE;
     }
 
     void onVouch(Vouch vouch) {
-        vouch.newcomers().forEach(sender -> note(vouch.memberId(), sender, true));
+        for (Sender sender : vouch.newcomers()) {
+            announcedAt.computeIfAbsent(vouch.memberId(), id -> new HashMap<>()).put(sender, view.time());
+            note(vouch.memberId(), sender, true);
+        }
     }
 
-    void onReport(NodeReport report) {
-        Member member = noteLastWords(report);
-        if (member == null) {
-            return;
-        }
-        Map<Sender, Long> dueAt = lastWords.getOrDefault(member.id(), new LastWords(0, Map.of())).dueAt;
+    /** For a member's newest report, once the sightings have it. It says nothing of the time since it was made. */
+    void onReport(Member member, NodeReport report) {
+        long madeAt = report.testimony().asOf();
+        Map<Sender, Sightings.Use> uses = sightings.usesOf(member);
         Set<Sender> listed = view.sendersOf(member);
         // Such a member gets no ticks, so it cannot date its requests.
         boolean isOutOfTouch = report.untoldMs() > 0;
-        dueAt.forEach((sender, due) -> {
-            boolean serves = isOutOfTouch
-                    || (!isSeenElsewhere(seenOnStream.get(sender), member, due + MOVED_AFTER_MS)
-                            && (listed.contains(sender) || view.time() - due <= HoldRule.GRACE_MS));
-            if (serves != listed.contains(sender)) {
-                note(member.id(), sender, serves);
+        boolean isFresh = view.time() - madeAt <= MOVED_AFTER_MS;
+        uses.forEach((sender, use) -> {
+            boolean isListed = listed.contains(sender);
+            if (!isOutOfTouch && sightings.elsewhereAt(sender, member) > use.dueAt() + MOVED_AFTER_MS) {
+                if (isListed && isFresh) {
+                    note(member.id(), sender, false);
+                }
+            } else if (!isListed && (isOutOfTouch || view.time() - use.dueAt() <= HoldRule.GRACE_MS)) {
+                note(member.id(), sender, true);
             }
         });
-        listed.stream()
-                .filter(sender -> !dueAt.containsKey(sender))
-                .forEach(sender -> note(member.id(), sender, false));
+        Map<Sender, Long> announced = announcedAt.computeIfAbsent(member.id(), id -> new HashMap<>());
+        announced.values().removeIf(at -> at < madeAt);
+        if (madeAt >= leadsSince) {
+            listed.stream()
+                    .filter(sender -> !uses.containsKey(sender) && !announced.containsKey(sender))
+                    .forEach(sender -> note(member.id(), sender, false));
+        }
     }
 
-    /** Gives the member, unless the report is of another start, or of one that does not yet know the last one's producers. */
-    @Nullable
-    Member noteLastWords(NodeReport report) {
-        Member member = view.member(report.address());
-        if (member == null || member.startId() != report.startId() || !report.admitted()) {
-            return null;
-        }
-        Map<Sender, Long> dueAt = new LinkedHashMap<>();
-        for (Sighting sighting : report.sightings()) {
-            Sender sender = sighting.sender();
-            dueAt.merge(sender, sighting.at(), Math::max);
-            if (!sighting.isPresumed() && sender.producer() != Sender.UNNAMED) {
-                Seen seen = new Seen(member.id(), sighting.at());
-                seenOnStream.merge(sender, seen, Seen::orLater);
-                seenAtAll.merge(sender.producer(), seen, Seen::orLater);
-            }
-        }
-        lastWords.put(member.id(), new LastWords(view.time(), dueAt));
-        return member;
+    /** For a member that is heard, or serves nobody. */
+    void endWatch(Member member) {
+        watches.remove(member.id());
     }
 
     /**
      * Strikes off the producers that have left a silent member.
      *
-     * @param mayHaveRequests whether any can still be lying in it. If not, it is enough that a producer knows another node
+     * @param hasEnded it refuses connections, so no request can be lying in it
+     * @return for each that it serves, the time since which its rows may have been waiting for the member
      */
-    void reviewSilent(Member member, long unheardSince, boolean mayHaveRequests) {
-        LastWords last = lastWords.getOrDefault(member.id(), new LastWords(unheardSince, Map.of()));
-        Map<Integer, Map<Long, Long>> statedAt = new HashMap<>();
+    Map<Sender, Long> reviewSilent(Member member, long unheardSince, boolean hasEnded, long time) {
+        Map<Sender, Watch> own = watches.computeIfAbsent(member.id(), id -> new HashMap<>());
+        own.keySet().retainAll(view.sendersOf(member));
+        long silentSince = sightings.reportedAt(member).orElse(unheardSince);
+        Map<Sender, Long> clearAt = new LinkedHashMap<>();
         for (Sender sender : view.sendersOf(member)) {
-            long due = last.dueAt.getOrDefault(sender, last.time);
-            boolean hasLeft = !view.catalog().isLive(sender.streamId())
-                    || isGettingThrough(sender, member, Math.max(due, last.time), last.time)
-                    || (!mayHaveRequests
-                            && isSeenElsewhere(seenAtAll.get(sender.producer()), member, Math.min(due, last.time)))
-                    || statedAt.computeIfAbsent(sender.streamId(), producers::statedAt)
-                                    .getOrDefault(sender.producer(), 0L)
-                            > last.time + MOVED_AFTER_MS;
-            if (hasLeft) {
+            Watch watch = own.computeIfAbsent(sender, unused -> new Watch());
+            if (!view.catalog().isLive(sender.streamId())
+                    || hasLeft(sender, watch, member, silentSince, hasEnded, time)) {
                 note(member.id(), sender, false);
+            } else {
+                clearAt.put(sender, watch.clearAt);
             }
         }
+        return clearAt;
     }
 
-    /** A request that another node got after this time is in the log, on time, and so is every one before it. */
-    private boolean isGettingThrough(Sender sender, Member silent, long after, long silentSince) {
-        Seen seen = seenOnStream.get(sender);
-        if (seen == null
-                || !isSeenElsewhere(seen, silent, after)
-                || producers.unbrokenAt(sender, silentSince - HoldRule.GRACE_MS) < seen.at) {
+    private boolean hasLeft(Sender sender, Watch watch, Member silent, long silentSince, boolean hasEnded, long time) {
+        if (sender.producer() == Sender.UNNAMED) {
             return false;
         }
-        Watermark rule = view.catalog().stream(sender.streamId()).schema().watermark();
-        return rule == null
-                || rule.isReplay(view.watermarks(sender.streamId()).at(view.time()), view.time())
-                || producers
-                        .lastOnTime(sender)
-                        .filter(last -> last.at() >= seen.at)
-                        .isPresent();
+        Proofs.Proof proof = proofs.latestOf(sender, silentSince);
+        long statedAt = proofs.statedAt(sender);
+        watch.clearAt = Math.max(watch.clearAt, Math.max(proof.clearAt(), statedAt));
+        Sightings.Use use = sightings.useOf(sender, silent, silentSince);
+        if (use.takesTurns()) {
+            // Its next turn may be this member's, so a request elsewhere proves nothing beyond itself.
+            long roundMs = use.turnsMs() / Patience.TURNS_MISSED;
+            watch.heldUpAt = Math.max(watch.heldUpAt, producers.heldUpAt(sender, roundMs + Patience.STALL_MS));
+            long soundForMs = Math.max(2 * roundMs, hasEnded ? HoldRule.GRACE_MS : Patience.SERVES_FOR_MS);
+            return producers.highestAt(sender) > Math.max(silentSince, watch.heldUpAt) + soundForMs;
+        }
+        if ((hasEnded || time - silentSince > Patience.SERVES_FOR_MS)
+                && sightings.elsewhereAtAll(sender, silent) > Math.min(use.at(), silentSince)) {
+            return true;
+        }
+        long elsewhereAt = sightings.elsewhereAt(sender, silent);
+        boolean hasMoved = statedAt > silentSince + MOVED_AFTER_MS
+                || (elsewhereAt > Math.max(use.at(), silentSince)
+                        && (watch.movedAt > 0 || proof.at() >= elsewhereAt)
+                        && proofs.hasNoHole(sender, silentSince));
+        // Requests that are still stuck show as a hole only once a later one has got through.
+        watch.movedAt = !hasMoved ? 0 : watch.movedAt == 0 ? time : watch.movedAt;
+        watch.clearAt = hasMoved ? time : watch.clearAt;
+        return hasMoved && time - watch.movedAt > HoldRule.GRACE_MS;
     }
 
-    private static boolean isSeenElsewhere(@Nullable Seen seen, Member member, long after) {
-        return seen != null && seen.memberId != member.id() && seen.at > after;
+    /** Whether it has been struck off the member's list, or will be unless a hole in its numbers shows. */
+    boolean hasLeft(int memberId, Sender sender) {
+        Watch watch = watches.getOrDefault(memberId, Map.of()).get(sender);
+        return (watch != null && watch.movedAt > 0)
+                || !view.sendersOf(view.member(memberId)).contains(sender);
     }
 
     /** Of two words on a sender, the one that keeps it listed wins. */
@@ -167,15 +174,10 @@ final class Serving {
 
     /** For each proposal. */
     void review(long time, Consumer<Decision> decide) {
+        leadsSince = Math.min(leadsSince, time);
         unrecorded.forEach((memberId, news) -> decide.accept(
                 new Decision.Make(new Change.SendersChanged(memberId, those(news, true), those(news, false)))));
         unrecorded.clear();
-        if (time - clearedAt > Patience.SERVES_FOR_MS / 10) {
-            // The next reports bring back those that still matter.
-            clearedAt = time;
-            seenOnStream.clear();
-            seenAtAll.clear();
-        }
     }
 
     private static List<Sender> those(Map<Sender, Boolean> news, boolean served) {

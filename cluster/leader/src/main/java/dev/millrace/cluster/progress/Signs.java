@@ -46,16 +46,18 @@ final class Signs {
         hasUnknownSenders |= overdueMs > Patience.LEAST_MS;
     }
 
-    /** Each of the member's streams judges by its own patience. */
     void addOverdue(Member member, long overdueMs) {
-        if (!view.waitsOnlyForServingNodes()) {
+        if (view.waitsOnlyForServingNodes()) {
+            view.streamsServedBy(member).forEach(stream -> addOverdue(member, stream, overdueMs));
+        } else {
             addForAll(overdueMs);
-        } else if (overdueMs > Patience.MOST_MS) {
-            add(member, Severity.STALLED);
-        } else if (overdueMs > Patience.LEAST_MS) {
-            view.streamsServedBy(member).stream()
-                    .filter(stream -> overdueMs > Patience.of(stream))
-                    .forEach(stream -> add(member, stream, Severity.OVERDUE));
+        }
+    }
+
+    /** Each stream judges by its own patience. */
+    void addOverdue(Member member, StreamInfo stream, long overdueMs) {
+        if (overdueMs > Patience.of(stream)) {
+            add(member, stream, overdueMs > Patience.MOST_MS ? Severity.STALLED : Severity.OVERDUE);
         }
     }
 

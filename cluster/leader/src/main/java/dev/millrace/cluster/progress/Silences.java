@@ -14,6 +14,7 @@ import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Patience;
 import dev.millrace.cluster.view.Stranded;
+import dev.millrace.cluster.view.Stranded.Sender;
 import dev.millrace.cluster.view.StreamInfo;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -23,6 +24,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Watches for the delays that a node cannot report as signs: it has fallen silent, or only its reports get through. */
 final class Silences {
@@ -66,6 +68,9 @@ final class Silences {
     private long lookedAt;
     private long reportPeriodMs;
 
+    /** The earliest time since which a producer that has been getting past its silent member may be waiting for it, with no mark. */
+    private long doubtedFrom = Long.MAX_VALUE;
+
     Silences(Clock clock, Messenger messenger, ClusterView view, Serving serving, Doubts doubts) {
         this.clock = clock;
         this.messenger = messenger;
@@ -79,6 +84,7 @@ final class Silences {
         awaitedFromMs.clear();
         untold.clear();
         stalledAt.clear();
+        doubtedFrom = Long.MAX_VALUE;
     }
 
     /** One that wakes vouches for its new producers before it reports. Those have not been waiting all the while. */
@@ -112,40 +118,94 @@ final class Silences {
         reportPeriodMs = view.topology().reportPeriodMs();
         stalledAt.values().removeIf(at -> time - at >= REPEAT_GAP_MS);
         reviewUntold(time, signs);
+        doubtedFrom = Long.MAX_VALUE;
         List<Absence> absences = new ArrayList<>();
         List<Stranded> stranded = new ArrayList<>();
         for (Member member : view.members()) {
             awaitedFromMs.putIfAbsent(member.id(), clock.steadyMs());
             State state = stateOf(member);
             Absence before = view.absence(member);
-            if (state != State.HEARD && !view.sendersOf(member).isEmpty()) {
-                serving.reviewSilent(member, time - silenceMs(member), mayHaveRequests(member));
-            }
             boolean isAwaited = !member.isLost() && (before != null ? !before.ended() : !isGone(member));
-            if (state == State.SILENT && isAwaited) {
-                long overdueMs = Math.max(overdueMs(member), hasStalled(member) ? Signs.STALL_MS : 0);
-                if (isNews(member.address(), overdueMs, time)) {
-                    signs.addOverdue(member, overdueMs);
+            if (state == State.HEARD) {
+                serving.endWatch(member);
+                if (isAwaited && before != null) {
+                    // The rows that waited all this time are about to land.
+                    signs.add(member, strandedStreamsOf(member), Severity.PAST_BOUND);
                 }
-            } else if (isAwaited && before == null && state == State.AWAY) {
-                signs.add(member, Severity.PAST_BOUND);
-            } else if (isAwaited && before != null && state == State.HEARD) {
-                // The rows that waited all this time are about to land.
-                signs.add(member, strandedStreamsOf(member), Severity.PAST_BOUND);
+                continue;
             }
-            if (state == State.AWAY) {
-                absences.add(before != null ? before : new Absence(member.id(), member.incarnation(), isGone(member)));
-                Stranded rows = strandedBy(member, before == null && isAwaited, time);
-                if (!rows.isOverAt(time) && !view.isDeclaredLost(member)) {
+            Map<Sender, Long> clearAt = view.sendersOf(member).isEmpty()
+                    ? Map.of()
+                    : serving.reviewSilent(member, time - silenceMs(member), hasEnded(member), time);
+            if (state == State.SILENT) {
+                if (isAwaited) {
+                    signOverdue(member, clearAt, time, signs);
+                }
+                continue;
+            }
+            absences.add(before != null ? before : new Absence(member.id(), member.incarnation(), isGone(member)));
+            List<Sender> pastBound = List.of();
+            if (!view.isDeclaredLost(member)) {
+                pastBound = clearAt.keySet().stream()
+                        .filter(sender -> time - clearAt.getOrDefault(sender, 0L) > HoldRule.BOUND_MS)
+                        .toList();
+                pastBound.forEach(clearAt::remove);
+                if (!clearAt.isEmpty()) {
+                    signOverdue(member, clearAt, time, signs);
+                }
+                Stranded rows =
+                        new Stranded(member.id(), anyStreamUntil(member, before == null && isAwaited, time), pastBound);
+                if (!rows.isOverAt(time)) {
                     stranded.add(rows);
                 }
             }
+            signChangesOfStranded(member, pastBound, before == null && isAwaited, signs);
         }
         if (!absences.equals(view.absences())) {
             decide.accept(new Decision.Make(new Change.AbsencesChanged(absences)));
         }
         if (!stranded.equals(view.stranded())) {
             decide.accept(new Decision.Make(new Change.StrandedChanged(stranded)));
+        }
+    }
+
+    /** How long windows must stay open for the producers of silent members. */
+    long doubtMsAt(long time) {
+        return time - Math.min(time, doubtedFrom);
+    }
+
+    /** A stream is as overdue as the member, or as the producer there that has gone longest with no proof, whichever is less. */
+    private void signOverdue(Member silent, Map<Sender, Long> clearAt, long time, Signs signs) {
+        long overdueMs = Math.max(overdueMs(silent), hasStalled(silent) ? Signs.STALL_MS : 0);
+        boolean isNews = isNews(silent.address(), overdueMs, time);
+        if (!view.waitsOnlyForServingNodes()) {
+            signs.addForAll(isNews ? overdueMs : 0);
+            return;
+        }
+        Map<Integer, Long> byStream = new TreeMap<>();
+        clearAt.forEach((sender, at) -> byStream.merge(sender.streamId(), at, Math::min));
+        byStream.forEach((streamId, at) -> {
+            boolean isMarked = view.spells(streamId).delayedBefore() > time;
+            if (!isMarked && time - at < silenceMs(silent)) {
+                doubtedFrom = Math.min(doubtedFrom, at);
+            }
+            if (isNews || time - at <= Patience.MOST_MS + REPEAT_GAP_MS) {
+                signs.addOverdue(silent, view.catalog().stream(streamId), Math.min(overdueMs, time - at));
+            }
+        });
+    }
+
+    /** Once a stream no longer has rows that may be waiting for the member, their backlog lands. Only a sign gives the stall that end. */
+    private void signChangesOfStranded(Member away, List<Sender> pastBound, boolean isNew, Signs signs) {
+        List<StreamInfo> streams = streamsOf(pastBound.stream());
+        if (isNew) {
+            signs.add(away, streams, Severity.PAST_BOUND);
+        } else if (view.waitsOnlyForServingNodes()) {
+            Set<Integer> ids = streams.stream().map(StreamInfo::id).collect(Collectors.toSet());
+            List<StreamInfo> freed = strandedStreamsOf(away).stream()
+                    .filter(stream -> !ids.contains(stream.id()))
+                    .toList();
+            signs.add(away, freed, Severity.STALLED);
         }
     }
 
@@ -184,20 +244,19 @@ final class Silences {
                 && !doubts.isClear(member);
     }
 
-    /** It may also serve others by now, whose producers had left and whose stale copies it has just read. */
-    private List<StreamInfo> strandedStreamsOf(Member returned) {
-        Set<Integer> streamIds = view.stranded().stream()
-                .filter(rows -> rows.memberId() == returned.id())
-                .flatMap(rows -> rows.senders().stream())
-                .map(Stranded.Sender::streamId)
-                .collect(Collectors.toSet());
-        return view.streamsServedBy(returned).stream()
-                .filter(stream -> streamIds.contains(stream.id()))
-                .toList();
+    /** One that has returned may also serve others by now, whose producers had left and whose stale copies it has just read. */
+    private List<StreamInfo> strandedStreamsOf(Member member) {
+        return streamsOf(view.stranded().stream()
+                .filter(rows -> rows.memberId() == member.id())
+                .flatMap(rows -> rows.senders().stream()));
     }
 
-    private boolean mayHaveRequests(Member silent) {
-        return !hasEnded(silent) && silenceMs(silent) <= Patience.SERVES_FOR_MS;
+    private List<StreamInfo> streamsOf(Stream<Sender> senders) {
+        return senders.map(Sender::streamId)
+                .distinct()
+                .filter(view.catalog()::isLive)
+                .map(view.catalog()::stream)
+                .toList();
     }
 
     /** A firewall can refuse connections too. By now a node that runs behind one has answered every request that it held. */
@@ -210,14 +269,13 @@ final class Silences {
         return view.sendersOf(silent).isEmpty() && hasEnded(silent);
     }
 
-    private Stranded strandedBy(Member away, boolean isNew, long time) {
-        long anyStreamUntil = view.waitsOnlyForServingNodes() || hasEnded(away)
+    private long anyStreamUntil(Member away, boolean isNew, long time) {
+        return view.waitsOnlyForServingNodes() || hasEnded(away)
                 ? 0
                 : view.stranded().stream()
                         .filter(each -> each.memberId() == away.id())
                         .mapToLong(Stranded::anyStreamUntil)
                         .reduce(isNew ? time + Patience.SERVES_FOR_MS : 0, Math::max);
-        return new Stranded(away.id(), anyStreamUntil, List.copyOf(view.sendersOf(away)));
     }
 
     /** The rows are taken to be waiting until the next report says otherwise, or is overdue. */

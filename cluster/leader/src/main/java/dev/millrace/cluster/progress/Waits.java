@@ -1,6 +1,5 @@
 package dev.millrace.cluster.progress;
 
-import dev.millrace.cluster.sequencer.ProducerProgress;
 import dev.millrace.cluster.sequencer.commands.Decision;
 import dev.millrace.cluster.sequencer.watermarks.HoldRule;
 import dev.millrace.cluster.ticks.Envelope;
@@ -10,7 +9,6 @@ import dev.millrace.cluster.view.Patience;
 import dev.millrace.cluster.view.Stranded.Sender;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Submission;
-import java.util.Iterator;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -20,7 +18,8 @@ import java.util.function.Consumer;
 /** Turns each sign into its streams' {@link Wait}s, and tells the log what those find. */
 final class Waits {
     private final ClusterView view;
-    private final ProducerProgress producers;
+    private final Proofs proofs;
+    private final Serving serving;
 
     /** By stream. */
     private final Map<Integer, Wait> waits = new TreeMap<>();
@@ -34,9 +33,10 @@ final class Waits {
     /** The last sign, and the wait that it asked for, of rows whose producers nobody can name. */
     private long unknownSignAt;
 
-    Waits(ClusterView view, ProducerProgress producers) {
+    Waits(ClusterView view, Proofs proofs, Serving serving) {
         this.view = view;
-        this.producers = producers;
+        this.proofs = proofs;
+        this.serving = serving;
     }
 
     /** Its first proposal has a sign for all, so whoever the last leader waited for is awaited again. */
@@ -68,7 +68,7 @@ final class Waits {
         if (streamId == null || member == null) {
             unknownSignAt = Math.max(unknownSignAt, view.time() + sign.retryAfterMs());
         } else {
-            await(streamId, member.id(), sign.retryAfterMs() > 0);
+            await(streamId, member.id());
         }
     }
 
@@ -78,11 +78,11 @@ final class Waits {
             view.members().forEach(this::awaitAllOf);
         }
         signs.streamsByMember()
-                .forEach((memberId, streamIds) -> streamIds.forEach(streamId -> await(streamId, memberId, false)));
+                .forEach((memberId, streamIds) -> streamIds.forEach(streamId -> await(streamId, memberId)));
         unknownSignAt = signs.hasUnknownSenders() ? Math.max(unknownSignAt, time) : unknownSignAt;
         if (!waits.isEmpty() && time - lookedAt >= Progress.LOOK_GAP_MS) {
             lookedAt = time;
-            look(time, decide);
+            look(time);
         }
         if (keepingUp.length > 0 && time - unknownSignAt > HoldRule.GRACE_MS + Patience.MOST_MS) {
             decide.accept(new Decision.KeepingUp(keepingUp));
@@ -90,23 +90,23 @@ final class Waits {
     }
 
     private void awaitAllOf(Member member) {
-        view.streamsServedBy(member).forEach(stream -> await(stream.id(), member.id(), false));
+        view.streamsServedBy(member).forEach(stream -> await(stream.id(), member.id()));
     }
 
-    private void await(int streamId, int memberId, boolean isOverload) {
+    private void await(int streamId, int memberId) {
         if (!view.waitsOnlyForServingNodes() || !view.catalog().isLive(streamId)) {
             return;
         }
         StreamInfo stream = view.catalog().stream(streamId);
         if (!stream.schema().isDerived()
-                && waits.computeIfAbsent(streamId, id -> new Wait(view, producers, stream))
-                        .onSign(memberId, isOverload)) {
+                && waits.computeIfAbsent(streamId, id -> new Wait(view, proofs, serving, stream))
+                        .onSign(memberId)) {
             memberIds.add(memberId);
             lookedAt = 0;
         }
     }
 
-    private void look(long time, Consumer<Decision> decide) {
+    private void look(long time) {
         for (int memberId : memberIds) {
             for (Sender sender : view.sendersOf(view.member(memberId))) {
                 Wait wait = waits.get(sender.streamId());
@@ -115,13 +115,7 @@ final class Waits {
                 }
             }
         }
-        for (Iterator<Wait> all = waits.values().iterator(); all.hasNext(); ) {
-            Wait wait = all.next();
-            if (wait.isOver()) {
-                all.remove();
-                wait.landing(unknownSignAt).ifPresent(decide);
-            }
-        }
+        waits.values().removeIf(Wait::isOver);
         if (waits.isEmpty()) {
             memberIds.clear();
         }

@@ -18,14 +18,24 @@ public final class ProducerProgress {
         this.watermarks = watermarks;
     }
 
-    /** See {@link ProducerTable#unbrokenAt}. Whatever the producer has yet to get into the log, it sent after that request. */
-    public long unbrokenAt(Sender sender, long holesFrom) {
-        return numbers.unbrokenAt(sender.producer(), holesFrom);
+    /** See {@link ProducerTable#isUnbroken}. Whatever the producer has yet to get into the log, it then sent after all that is there. */
+    public boolean isUnbroken(Sender sender, long holesFrom) {
+        return numbers.isUnbroken(sender.producer(), holesFrom);
     }
 
-    /** Whether all that the producer has sent since then is in the log, up to its highest number there. */
-    public boolean hasLandedAll(Sender sender, long from) {
-        return numbers.isUnbroken(sender.producer(), from) && !numbers.hasSkippedSince(sender.producer(), from);
+    /** See {@link ProducerTable#highestAt}. */
+    public long highestAt(Sender sender) {
+        return numbers.highestAt(sender.producer());
+    }
+
+    /** See {@link ProducerTable#heldUpAt}. */
+    public long heldUpAt(Sender sender, long usualGapMs) {
+        return numbers.heldUpAt(sender.producer(), usualGapMs);
+    }
+
+    /** When the stream's stall began, or this time if it has none now. */
+    public long stalledFrom(int streamId, long time) {
+        return watermarks.recovery().stalledFrom(streamId, time);
     }
 
     /** Only for a stream with a watermark. */

@@ -31,48 +31,40 @@ public final class TimedProducers {
 
     private record Unresolved(String streamName, long producer) {}
 
-    /** A balancer that picks a node at random seldom passes one over for more rounds than this. */
-    private static final int MOST_ROUNDS_AWAY = 8;
-
     private static final class Habit {
         long heardAtMs;
         long viewTime;
-        long sequence;
 
         /** After this it has missed its turn, having paused for twice as long as it did before. */
         long dueByMs;
 
-        /** If it takes several nodes in turn, its longest stay away from this one, and when it last came back. */
-        long awayMs;
+        /** It is halved once it has not been seen for as long as the node serves. */
+        long longestPauseMs;
 
-        long backAtMs;
+        long longestAtMs;
 
-        Habit(long nowMs, long sequence) {
+        Habit(long nowMs) {
             heardAtMs = dueByMs = nowMs;
-            this.sequence = sequence;
         }
 
-        void note(long nowMs, long number, int nodes) {
+        void note(long nowMs) {
             long pauseMs = nowMs - heardAtMs > LONGEST_PERIOD_MS ? 0 : nowMs - heardAtMs;
-            long step = number - sequence;
-            if (step > 1 && step <= (long) MOST_ROUNDS_AWAY * nodes) {
-                awayMs = Math.max(awayMs, pauseMs);
-                backAtMs = nowMs;
-            } else if (nowMs - backAtMs > 2 * awayMs) {
-                awayMs = 0;
+            if (pauseMs >= longestPauseMs || nowMs - longestAtMs > Patience.SERVES_FOR_MS) {
+                longestPauseMs = Math.max(pauseMs, longestPauseMs / 2);
+                longestAtMs = nowMs;
             }
             dueByMs = Math.max(dueByMs, nowMs + 2 * pauseMs);
             heardAtMs = nowMs;
-            sequence = number;
         }
 
         boolean isExpectedAt(long nowMs) {
             return nowMs <= Math.max(dueByMs, heardAtMs + Patience.SERVES_FOR_MS);
         }
 
-        Stream<Sighting> sightingsOf(Sender sender) {
+        Stream<Sighting> sightingsOf(Sender sender, boolean takesTurns) {
             Sighting last = new Sighting(sender, viewTime, false);
-            return awayMs == 0 ? Stream.of(last) : Stream.of(last, new Sighting(sender, viewTime + 2 * awayMs, true));
+            long dueAt = viewTime + Patience.TURNS_MISSED * Math.max(1, longestPauseMs);
+            return takesTurns ? Stream.of(last, new Sighting(sender, dueAt, true)) : Stream.of(last);
         }
     }
 
@@ -82,6 +74,8 @@ public final class TimedProducers {
 
     /** The least recent first. One that is no longer expected stays while there is room, so that a long period can be learnt. */
     private final Object2ObjectLinkedOpenHashMap<Sender, Habit> habits = new Object2ObjectLinkedOpenHashMap<>();
+
+    private final Turns turns = new Turns(MOST_NAMED);
 
     /** Those that the view may not list yet. */
     private final Set<Sender> newcomers = new LinkedHashSet<>();
@@ -110,10 +104,17 @@ public final class TimedProducers {
             return;
         }
         long producer = Sender.producerOf(number);
-        long sequence = number == null || producer == Sender.UNNAMED ? 0 : number.sequence();
-        if (!noteIfKnown(streamName, producer, sequence) && unresolvedAtMs.size() < MOST_UNRESOLVED) {
+        if (number != null && producer != Sender.UNNAMED) {
+            turns.note(producer, number.sequence(), clock.steadyMs());
+        }
+        if (!noteIfKnown(streamName, producer) && unresolvedAtMs.size() < MOST_UNRESOLVED) {
             unresolvedAtMs.put(new Unresolved(streamName, producer), clock.steadyMs());
         }
+    }
+
+    /** For a producer that says it chooses among the nodes itself. */
+    public void noteChooser(ProducerNumber number) {
+        turns.noteChooser(Sender.producerOf(number), number.sequence(), clock.steadyMs());
     }
 
     private void forget(String streamName, long producer) {
@@ -125,7 +126,7 @@ public final class TimedProducers {
         }
     }
 
-    private boolean noteIfKnown(String streamName, long producer, long sequence) {
+    private boolean noteIfKnown(String streamName, long producer) {
         StreamInfo stream = view.catalog().findStream(streamName);
         if (stream == null) {
             return false;
@@ -143,13 +144,10 @@ public final class TimedProducers {
             onNewcomer.accept(sender);
         }
         if (habit == null) {
-            habit = new Habit(nowMs, sequence);
+            habit = new Habit(nowMs);
             habits.put(sender, habit);
         }
-        habit.note(
-                nowMs,
-                sender.producer() == Sender.UNNAMED ? 0 : sequence,
-                view.members().size());
+        habit.note(nowMs);
         habit.viewTime = view.time();
         return true;
     }
@@ -174,7 +172,7 @@ public final class TimedProducers {
         if (hasUnknownStreams()) {
             unresolvedAtMs
                     .entrySet()
-                    .removeIf(each -> noteIfKnown(each.getKey().streamName, each.getKey().producer, 0)
+                    .removeIf(each -> noteIfKnown(each.getKey().streamName, each.getKey().producer)
                             || clock.steadyMs() - each.getValue() > Ticks.SUBMIT_WITHIN_MS);
         }
     }
@@ -191,10 +189,15 @@ public final class TimedProducers {
         }
         resolveNames();
         return Stream.concat(
-                        inherited == null ? Stream.empty() : inherited.stream(),
+                        inherited == null
+                                ? Stream.empty()
+                                : inherited.stream().filter(sighting -> !habits.containsKey(sighting.sender())),
                         habits.entrySet().stream()
                                 .filter(each -> each.getValue().isExpectedAt(nowMs))
-                                .flatMap(each -> each.getValue().sightingsOf(each.getKey())))
+                                .flatMap(each -> each.getValue()
+                                        .sightingsOf(
+                                                each.getKey(),
+                                                turns.areTakenBy(each.getKey().producer()))))
                 .filter(sighting -> view.catalog().isLive(sighting.sender().streamId()))
                 .toList();
     }

@@ -5,6 +5,7 @@ import dev.millrace.engine.time.Edition;
 /** The rules that came with release 0.7.0. */
 public enum Level10 implements NewRule {
     REPLACEMENTS_HEED_EVERY_LOSS,
+    SHARED_REPLAYS_ARE_HELD,
     WITNESSED_LOSSES_REACH_THEIR_PROOF;
 
     @Override

@@ -84,9 +84,6 @@ public final class ProducerTable {
         long lastRequestAt;
         long forgottenThrough = -1;
 
-        /** When a number that it had skipped last became too old to use. Only a leader asks, of its own term, so no snapshot has it. */
-        long forgotHoleAt;
-
         long[] entries = new long[0];
         List<SqlReply> sqlReplies = List.of();
 
@@ -245,30 +242,34 @@ public final class ProducerTable {
         return sequence <= producer.forgottenThrough || (at != ABSENT && producer.entries[at + ACCEPTED] > REFUSED);
     }
 
-    /**
-     * When the producer's highest request that follows no hole in its numbers was accepted, or 0. A hole does not count if a higher number was
-     * accepted before {@code holesFrom}.
-     */
-    public long unbrokenAt(long idHash, long holesFrom) {
+    /** When the producer's highest request was accepted, or 0. */
+    public long highestAt(long idHash) {
         Producer producer = byHash.get(idHash);
-        long unbrokenAt = 0;
-        if (producer != null) {
-            long[] entries = producer.entries;
-            int at = producer.first;
-            for (int left = entries.length; left > 0; left -= WIDTH) {
-                at = producer.before(at);
-                long acceptedAt = entries[at + ACCEPTED_AT];
-                unbrokenAt = unbrokenAt == 0 ? acceptedAt : unbrokenAt;
-                if (acceptedAt > 0 && acceptedAt < holesFrom) {
-                    break;
-                }
-                unbrokenAt = producer.followsHole(at, left) ? 0 : unbrokenAt;
-            }
-        }
-        return unbrokenAt;
+        return producer == null || producer.entries.length == 0
+                ? 0
+                : producer.entries[producer.before(producer.first) + ACCEPTED_AT];
     }
 
-    /** Whether the producer's highest request is known to follow no hole. Holes count as for {@link #unbrokenAt}. */
+    /** When the last remembered request was accepted that came over {@code gapMs} after the one before it, or after a higher one. It is 0 if none did. */
+    public long heldUpAt(long idHash, long gapMs) {
+        Producer producer = byHash.get(idHash);
+        long heldUpAt = 0;
+        if (producer != null) {
+            long nextAt = 0;
+            int at = producer.first;
+            for (int left = producer.entries.length; left > 0; left -= WIDTH) {
+                at = producer.before(at);
+                long acceptedAt = producer.entries[at + ACCEPTED_AT];
+                if (acceptedAt > 0 && nextAt > 0 && Math.abs(nextAt - acceptedAt) > gapMs) {
+                    heldUpAt = Math.max(heldUpAt, Math.max(nextAt, acceptedAt));
+                }
+                nextAt = acceptedAt;
+            }
+        }
+        return heldUpAt;
+    }
+
+    /** Whether the producer's highest request is known to follow no hole. A hole does not count if a higher number was accepted before {@code holesFrom}. */
     public boolean isUnbroken(long idHash, long holesFrom) {
         Producer producer = byHash.get(idHash);
         if (producer == null || producer.entries.length == 0) {
@@ -287,12 +288,6 @@ public final class ProducerTable {
             }
         }
         return true;
-    }
-
-    /** Whether the producer has since then gone on without some request for good. */
-    public boolean hasSkippedSince(long idHash, long time) {
-        Producer producer = byHash.get(idHash);
-        return producer == null || producer.forgotHoleAt >= time;
     }
 
     /** {@link Long#MAX_VALUE} if the request is not in the log, and 0 if it is too old ever to enter it. */
@@ -476,10 +471,7 @@ public final class ProducerTable {
             producer.overwrite(at, entry);
             return;
         }
-        long lowest = Math.min(entry[SEQUENCE], producer.entries[producer.first + SEQUENCE]);
-        producer.forgotHoleAt =
-                lowest == producer.forgottenThrough + 1 ? producer.forgotHoleAt : producer.lastRequestAt;
-        producer.forgottenThrough = lowest;
+        producer.forgottenThrough = Math.min(entry[SEQUENCE], producer.entries[producer.first + SEQUENCE]);
         if (!producer.sqlReplies.isEmpty()) {
             producer.sqlReplies.stream()
                     .filter(sql -> sql.sequence() <= producer.forgottenThrough)

@@ -115,7 +115,7 @@ public sealed interface Decision
     /** From the ninth edition. The producers that these streams' holds are for are getting through, so this tick lets their watermarks run. */
     record KeepingUp(int[] streamIds) implements Decision {}
 
-    /** From the ninth edition. Makes a {@link Change.DelaysLanded}. */
+    /** Only in logs of release 0.6.0. Makes a {@link Change.DelaysLanded}. */
     record Landing(int streamId, long since, List<Gap> spans) implements Decision {}
 
     /** A stall may have begun this long before the tick, so the windows since are to stay open. */

@@ -58,7 +58,9 @@ public final class Recovery {
     void noteRequest(int streamId, long sender, boolean isAddress, long median, long time) {
         Watermark rule = ruleOf(streamId);
         long unheld = watermarks.unheld(streamId, time - 1);
-        if (median < 0 || rule.isReplay(unheld, time) || median > time - 1 + rule.maxAheadMs()) {
+        if (median < 0
+                || (rule.isReplay(unheld, time) && !watermarks.holdsReplay(streamId, time))
+                || median > time - 1 + rule.maxAheadMs()) {
             return;
         }
         if (median >= unheld) {
@@ -88,6 +90,10 @@ public final class Recovery {
                 : streamIds.stream().map(view.catalog()::stream).toList();
     }
 
+    boolean awaitsAny(int streamId) {
+        return producers.awaitedCount(streamId) > 0;
+    }
+
     /** Once a second: the streams whose marks on {@code accepted_at} would end before their backlogs have landed. */
     List<StreamInfo> stillLanding() {
         return stalls.values().stream()
@@ -114,7 +120,13 @@ public final class Recovery {
         return stall != null && time < stall.until();
     }
 
-    /** The same, and that stall had begun by the earlier time. */
+    /** When the stall began whose retries have yet to land, or this time if there is none. */
+    public long stalledFrom(int streamId, long time) {
+        Stall stall = stalls.get(streamId);
+        return stall != null && time < stall.until() ? stall.from() : time;
+    }
+
+    /** Whether it is stalled, and that stall had begun by the earlier time. */
     boolean isStalledSince(int streamId, long from, long time) {
         Stall stall = stalls.get(streamId);
         return stall != null && stall.from() <= from && time < stall.until();
@@ -138,7 +150,7 @@ public final class Recovery {
     private Stream<String> producersBehind(LongFunction<Optional<String>> idOf) {
         return stalls.keySet().stream()
                 .filter(streamId -> !isStalled(streamId, view.time()) && isInSpell(streamId, view.time()))
-                .filter(streamId -> producers.awaitedCount(streamId) > 0)
+                .filter(streamId -> awaitsAny(streamId))
                 .map(streamId -> "Producers of "
                         + view.catalog().stream(streamId).name().written() + " that are still behind after a stall: "
                         + producers.awaitedCount(streamId) + ". Its results wait for them, or are marked."

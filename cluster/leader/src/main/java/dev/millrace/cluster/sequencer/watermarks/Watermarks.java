@@ -16,6 +16,7 @@ import dev.millrace.engine.time.DataClock;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Holds;
 import dev.millrace.engine.time.StampSummary;
+import dev.millrace.engine.time.rules.Level10;
 import dev.millrace.engine.time.rules.Level3;
 import dev.millrace.engine.time.rules.Level4;
 import dev.millrace.engine.time.rules.Level5;
@@ -197,11 +198,13 @@ public final class Watermarks {
             }
             long clockTime = clockAt(streamId, time - 1);
             boolean isHeld = isHeld(streamId, time - 1);
+            boolean isReplay = isReplay(streamId, clockTime);
             long stated = sources.leastThrough(streamId);
             if (isHeld
                     ? clock.tickHeld(clockTime, time - 1 + uploadMs(streamId, clockTime), stated)
                     : clock.tick(clockTime, stated)) {
                 if ((isHeld && isShared(streamId, clockTime))
+                        || (isReplay && isOwedAWait(streamId, time))
                         || clock.watermark() > givenUp.getOrDefault(streamId, Long.MAX_VALUE)) {
                     markOvertaken(streamId, lastTime, time, make);
                 } else if (!isHeld) {
@@ -284,8 +287,23 @@ public final class Watermarks {
         long clock = clockAt(streamId, time);
         return clock < time
                 && view.follows(Level5.HOLDS_STOP_WATERMARKS_ON_DATA)
-                && !Objects.requireNonNull(ruleOf(streamId))
-                        .isReplay(clockOf(streamId).watermark(), clock);
+                && (!isReplay(streamId, clock) || holdsReplay(streamId, clock));
+    }
+
+    private boolean isReplay(int streamId, long clock) {
+        return Objects.requireNonNull(ruleOf(streamId))
+                .isReplay(clockOf(streamId).watermark(), clock);
+    }
+
+    /** A lone producer's replay waits for its requests by itself. Among several, the first to catch up would make the others late. */
+    boolean holdsReplay(int streamId, long heldFrom) {
+        return view.follows(Level10.SHARED_REPLAYS_ARE_HELD) && isShared(streamId, heldFrom);
+    }
+
+    /** For a replay. No mark by the clock reaches its windows, so each move is marked that a hold past its bound no longer stops. */
+    private boolean isOwedAWait(int streamId, long time) {
+        return holdsReplay(streamId, recovery.stalledFrom(streamId, time))
+                && (recovery.isStalled(streamId, time) || recovery.awaitsAny(streamId));
     }
 
     private void tellOfUnbelieved(int streamId, List<StampSummary.Run> runs, long time, Consumer<Change> make) {
