@@ -22,7 +22,6 @@ import dev.millrace.cluster.log.TimedProducers;
 import dev.millrace.cluster.overview.OverviewService;
 import dev.millrace.cluster.reduce.Collector;
 import dev.millrace.cluster.reduce.Dealing;
-import dev.millrace.cluster.reduce.EarlierRoutes;
 import dev.millrace.cluster.reduce.Reducer;
 import dev.millrace.cluster.reruns.Outbox;
 import dev.millrace.cluster.reruns.RerunRequests;
@@ -112,7 +111,6 @@ final class Parts {
         sequencer.weighTablesWith(tables::loggedBytes);
 
         ShardMail mail = new ShardMail(environment.loop(), messenger, ticks.view());
-        EarlierRoutes.serve(messenger, mail);
         dealing = new Dealing(environment, messenger, ticks, mail);
         reducer = new Reducer(environment, messenger, ticks, mail);
         RollCall rollCall = new RollCall(messenger, environment.clock());

@@ -1,7 +1,6 @@
 package dev.millrace.simulator.upgrade;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.millrace.simulator.world.DiskArchive;
 import dev.millrace.simulator.world.Machine;
@@ -21,7 +20,7 @@ final class LateFinalizeTest {
     private final Machine third;
 
     LateFinalizeTest() throws IOException {
-        DiskArchive.read(Path.of("src/test/resources/kept/0.5.0/disks.zip"), world);
+        DiskArchive.read(Path.of("src/test/resources/kept/0.6.0/disks.zip"), world);
         site = new Site(world, Story.STOP_SECOND + 2);
         String leader = site.await(site.as(Site.ADMIN).status()).leader();
         List<Machine> machines = world.machines();
@@ -48,7 +47,7 @@ final class LateFinalizeTest {
         third.resume();
 
         assertThat(reply).isCompletedExceptionally();
-        assertStaysAtLevelEightUntilAskedAgain();
+        assertStaysAtLevelNineUntilAskedAgain();
     }
 
     @Test
@@ -63,38 +62,14 @@ final class LateFinalizeTest {
         world.network().setSlowLinks((from, to) -> false, 0);
 
         assertThat(reply).isCompletedExceptionally();
-        assertStaysAtLevelEightUntilAskedAgain();
+        assertStaysAtLevelNineUntilAskedAgain();
     }
 
-    @Test
-    void labelsAndSinksOfManyAlarmsWaitForIt() {
-        site.await(site.as(Site.ADMIN).sql("CREATE STREAM fresh (m INT)", null));
-        List<String> statements = List.of(
-                "CREATE ALARM IF NOT EXISTS labelled WITH (labels = 'a=b') ON fresh RAISE WHEN m > 0",
-                "CREATE SINK many FROM ALARMS LIKE 'l%' WITH (connector = 'http', url = 'http://127.0.0.1/', format = 'json')");
-        statements.forEach(sql -> assertThatThrownBy(
-                        () -> site.await(site.as(Site.ADMIN).sql(sql, null)))
-                .hasMessageContaining("needs 'millrace upgrade finalize' first"));
-        assertStaysAtLevelEightUntilAskedAgain();
-        statements.forEach(sql -> site.await(site.as(Site.ADMIN).sql(sql, null)));
-    }
-
-    @Test
-    void changesToAWholeTableWaitForIt() {
-        site.await(site.as(Site.ADMIN).sql("CREATE TABLE fresh (m INT PRIMARY KEY)", null));
-        List<String> statements = List.of("ALTER TABLE fresh ADD COLUMN v INT", "ALTER TABLE fresh BEGIN REPLACE");
-        statements.forEach(sql -> assertThatThrownBy(
-                        () -> site.await(site.as(Site.ADMIN).sql(sql, null)))
-                .hasMessageContaining("needs 'millrace upgrade finalize' first"));
-        assertStaysAtLevelEightUntilAskedAgain();
-        statements.forEach(sql -> site.await(site.as(Site.ADMIN).sql(sql, null)));
-    }
-
-    private void assertStaysAtLevelEightUntilAskedAgain() {
+    private void assertStaysAtLevelNineUntilAskedAgain() {
         world.runFor(20_000);
-        assertThat(site.await(site.as(Site.ADMIN).upgradeStatus()).level()).isEqualTo(8);
+        assertThat(site.await(site.as(Site.ADMIN).upgradeStatus()).level()).isEqualTo(9);
         site.await(site.as(Site.ADMIN).finalizeUpgrade());
         world.runFor(1000);
-        assertThat(site.await(site.as(Site.ADMIN).upgradeStatus()).level()).isEqualTo(9);
+        assertThat(site.await(site.as(Site.ADMIN).upgradeStatus()).level()).isEqualTo(10);
     }
 }

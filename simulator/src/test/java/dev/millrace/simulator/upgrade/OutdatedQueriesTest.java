@@ -81,7 +81,7 @@ final class OutdatedQueriesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0.1.0,''", "0.2.0,spells steps", "0.3.0,steps", "0.4.0,steps", "0.5.0,''"})
+    @CsvSource({"0.1.0,''", "0.2.0,spells steps", "0.3.0,steps", "0.4.0,steps", "0.5.0,''", "0.6.0,''"})
     void theUpgradesStatusNamesTheQueriesThatKeepACorrectedRule(String release, String names) throws IOException {
         assertThat(String.join(" ", named(open("kept/" + release, Story.STOP_SECOND + 2))))
                 .isEqualTo(names);
@@ -104,11 +104,9 @@ final class OutdatedQueriesTest {
     }
 
     @Test
-    void aHoldOverRowsWaitsForTheNewLevelAndANewAlarm() throws IOException {
+    void aHoldOverRowsNeedsANewAlarm() throws IOException {
         Site site = open("older-plans/level-8", 17);
         String rule = " ON once PER k RAISE WHEN v > 6 FOR 3 SECONDS";
-        assertThatThrownBy(() -> site.sql(Site.ADMIN, "CREATE ALARM early" + rule))
-                .hasMessageContaining("upgrade finalize");
         finalizeUpgrade(site);
 
         assertThatThrownBy(() -> site.sql(Site.ADMIN, "CREATE OR REPLACE ALARM on_distinct" + rule))
@@ -120,12 +118,11 @@ final class OutdatedQueriesTest {
 
     @Test
     void anOlderAlarmIsNamedOnlyIfAHoldOfItsCannotFindItsLimitAgain() throws IOException {
-        Site site = open("older-plans/level-8", 17);
+        Site site = open("older-plans/level-8-holds", 37);
         String alarms = """
                 CREATE OR REPLACE ALARM by_key ON s JOIN t USING (k) PER k RAISE WHEN v > t.hi FOR %1$d SECONDS;
                 CREATE OR REPLACE ALARM at_once ON s JOIN t USING (k) RAISE WHEN v > %1$d * t.hi;
                 CREATE OR REPLACE ALARM held ON s JOIN t USING (k) RAISE WHEN v > t.hi FOR %1$d SECONDS""";
-        site.sql(Site.ADMIN, alarms.formatted(2));
         finalizeUpgrade(site);
         site.sql(Site.ADMIN, alarms.formatted(3));
 

@@ -28,7 +28,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 final class StoredShapesTest {
     private static final Path SHAPES = Path.of("src/test/resources/shapes");
-    private static final Path MESSAGES = Path.of("src/test/resources/messages/0.5.0.txt");
+    private static final Path MESSAGES = Path.of("src/test/resources/messages/0.6.0.txt");
     private static final String PACKAGE = "dev.millrace.";
     private static final String APPENDED = "appended ";
 
