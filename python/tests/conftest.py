@@ -4,6 +4,7 @@ import json
 import os
 import signal
 import subprocess
+import sys
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -33,6 +34,18 @@ class LocalCluster:
 
     def connect(self, urls: list[str] | None = None) -> millrace.Cluster:
         return millrace.connect(urls or self.pids_by_url(), token=self.token_file.read_text(), ca=self.ca, timeout=120)
+
+    def run_python(self, program: str, *arguments: str) -> subprocess.CompletedProcess[str]:
+        """The program finds the cluster in its environment."""
+        environment = os.environ | {
+            "MILLRACE_URL": ",".join(self.pids_by_url()),
+            "MILLRACE_TOKEN_FILE": str(self.token_file),
+            "MILLRACE_CA": str(self.ca),
+            "PYTHONPATH": str(Path(millrace.__file__).parents[1]),
+        }
+        file = self._folder.parent / "program.py"
+        file.write_text(program)
+        return subprocess.run([sys.executable, "-B", file, *arguments], env=environment, capture_output=True, text=True)
 
     def leader(self) -> int:
         with self.connect() as cluster:

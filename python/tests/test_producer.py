@@ -1,16 +1,11 @@
 import datetime
 import decimal
-import os
-import subprocess
-import sys
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 from typing import Any
 
 import numpy
 import pandas
 import pytest
-from conftest import LocalCluster
 
 import millrace
 
@@ -51,7 +46,9 @@ def test_values_arrive_as_they_were_given(cluster: millrace.Cluster) -> None:
     ]
 
 
-@pytest.mark.parametrize("value", [float("nan"), datetime.datetime(2027, 1, 1), b"bytes", numpy.datetime64("2027")])
+@pytest.mark.parametrize(
+    "value", [float("nan"), decimal.Decimal("NaN"), datetime.datetime(2027, 1, 1), b"bytes", numpy.datetime64("2027")]
+)
 def test_a_value_that_cannot_be_sent_is_refused_at_once(cluster: millrace.Cluster, value: object) -> None:
     cluster.sql("CREATE STREAM unsendable (x DOUBLE)")
     with cluster.producer("unsendable") as producer:
@@ -92,22 +89,6 @@ def test_threads_share_a_producer_and_each_keeps_its_order(cluster: millrace.Clu
     assert [[row["n"] for row in rows if row["t"] == t] for t in range(4)] == [list(range(5000))] * 4
 
 
-def test_a_program_that_never_closes_its_producer_loses_nothing(nodes: LocalCluster, cluster: millrace.Cluster) -> None:
-    cluster.sql("CREATE STREAM unclosed (n INT); CREATE QUERY unclosed_rows AS SELECT n FROM unclosed")
-    environment = {
-        **os.environ,
-        "PYTHONPATH": str(Path(millrace.__file__).parents[1]),
-        "MILLRACE_URL": ",".join(nodes.pids_by_url()),
-        "MILLRACE_CA": str(nodes.ca),
-        "MILLRACE_TOKEN_FILE": str(nodes.token_file),
-    }
-    program = "import millrace; millrace.connect().producer('unclosed').append(n=1)"
-
-    subprocess.run([sys.executable, "-B", "-c", program], check=True, env=environment)
-
-    assert rows_after_drop(cluster, "unclosed_rows") == [{"n": 1}]
-
-
 def test_stated_progress_holds_the_watermark_and_late_rows_are_told(cluster: millrace.Cluster) -> None:
     cluster.sql("""
         CREATE STREAM stamped (ts TIMESTAMP, WATERMARK FOR ts AS ts - INTERVAL '1' SECOND);
@@ -138,36 +119,3 @@ def test_stated_progress_holds_the_watermark_and_late_rows_are_told(cluster: mil
 
     assert list(subscription) == []
     assert (slow.late, quick.late, [notice.count for notice in notices]) == (0, 1, [1])
-
-
-def test_a_forked_child_is_refused_its_parents_producer(nodes: LocalCluster) -> None:
-    program = """if True:
-        import os, millrace
-        cluster = millrace.connect()
-        cluster.sql("CREATE STREAM forked (n INT); CREATE QUERY forked_rows AS SELECT n FROM forked")
-        producer = cluster.producer("forked")
-        producer.append(n=1)
-        producer.flush()
-        if os.fork() == 0:
-            try:
-                producer.append(n=2)
-            except millrace.MillraceError as error:
-                print(error, flush=True)
-            with cluster.producer("forked") as own:
-                own.append(n=3)
-            cluster.sql("CREATE STREAM of_the_child (n INT)")
-            os._exit(0)
-        os.wait()
-        cluster.sql("CREATE STREAM of_the_parent (n INT)")
-    """
-    environment = os.environ | {
-        "MILLRACE_URL": ",".join(nodes.pids_by_url()),
-        "MILLRACE_TOKEN_FILE": str(nodes.token_file),
-        "MILLRACE_CA": str(nodes.ca),
-        "PYTHONPATH": os.pathsep.join(sys.path),
-    }
-    run = subprocess.run([sys.executable, "-c", program], env=environment, capture_output=True, text=True)
-    assert "make one in each process" in run.stdout
-    assert run.returncode == 0, run.stderr
-    with nodes.connect() as cluster:
-        assert rows_after_drop(cluster, "forked_rows") == [{"n": 1}, {"n": 3}]

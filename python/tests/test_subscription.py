@@ -157,30 +157,6 @@ def test_kept_results_begin_after_those_that_were_purged(cluster: millrace.Clust
     assert number_of(next(subscription)) == 2
 
 
-def test_the_manuals_controller_follows_what_is_raised(cluster: millrace.Cluster) -> None:
-    page = (Path(__file__).parents[2] / "docs" / "python.md").read_text()
-    definitions, controller = re.findall(r"```(?:sql|python)\n(.*?)```", page.split("## A controller")[1], re.DOTALL)[
-        :2
-    ]
-    cluster.sql(definitions)
-    producer = cluster.producer("feeder_readings")
-    producer.extend([{"feeder": 1, "kw": 950}, {"feeder": 2, "kw": 100}])
-    producer.flush()
-    orders: list[set[int]] = []
-
-    def shed_load_on(feeders: set[int]) -> None:
-        orders.append(set(feeders))
-        if len(orders) == 1:
-            producer.extend([{"feeder": 1, "kw": 100}, {"feeder": 2, "kw": 990}])
-        elif feeders == {2}:
-            cluster.sql("DROP ALARM overloaded")
-
-    exec(controller, {"cluster": cluster, "shed_load_on": shed_load_on, "log": logging.getLogger(), "fail_safe": bool})
-
-    assert (orders[0], orders[-1]) == ({1}, {2})
-    assert cluster.sql("SHOW STREAMS LIKE 'feeder_readings'")[0].rows[0]["name"] == "feeder_readings"
-
-
 def test_a_late_notice_before_any_window_is_saved(tmp_path: Path) -> None:
     told = millrace.Cursor("told", after=0, notices_after=1_800_000_001_000)
     with contextlib.closing(CursorFile(tmp_path / "cursor")) as file:

@@ -3,10 +3,8 @@
 import contextlib
 import itertools
 import os
-import uuid
 import weakref
 from collections.abc import Callable, Iterable
-from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Literal
 from urllib.parse import quote
@@ -19,22 +17,12 @@ from .nodes import Nodes
 from .producer import Producer
 from .results import Notice, log_notice, log_staleness
 from .route import Request, Route
+from .statements import Result, Senders, result_of
 from .subscription import Subscription
 
 PATIENCE = 4.0
 SQL_BYTES_PER_SECOND_OF_PATIENCE = 100_000
 TRIES_AT_KEPT_RESULTS = 5
-
-
-@dataclass(frozen=True)
-class Result:
-    """What one statement gave. A listing or a `SELECT` has `rows`, and a `notice` is for the statement's author."""
-
-    rows: list[dict[str, Any]]
-    name: str | None = None
-    starts_at: int | None = None
-    ends_at: int | None = None
-    notice: str | None = None
 
 
 class Cluster:
@@ -43,8 +31,7 @@ class Cluster:
     def __init__(self, nodes: Nodes, timeout: float) -> None:
         self._nodes = nodes
         self._timeout = timeout
-        self._id = f"python-{uuid.uuid4()}"
-        self._numbers = itertools.count()
+        self._senders = Senders()
         self._producers: weakref.WeakSet[Producer] = weakref.WeakSet()
         self._subscriptions: weakref.WeakSet[Subscription] = weakref.WeakSet()
 
@@ -57,12 +44,11 @@ class Cluster:
     def sql(self, statements: str) -> list[Result]:
         """Applies statements, all or none and exactly once. It gives a result for each."""
         body = statements.encode()
-        # A forked child goes on from its parent's number.
-        sender = f"{self._id}-{os.getpid()}"
-        headers = {"Content-Type": "text/plain", "Producer-Id": sender, "Producer-Seq": str(next(self._numbers))}
         patience = PATIENCE + len(body) / SQL_BYTES_PER_SECOND_OF_PATIENCE
-        reply = self._call(Request("POST", "/v1/sql", patience, body, lambda: headers, writes=True))
-        return [_result_of(fields) for fields in reply["results"]]
+        with self._senders.numbering() as numbering:
+            headers = {"Content-Type": "text/plain"} | numbering
+            reply = self._call(Request("POST", "/v1/sql", patience, body, lambda: headers, writes=True))
+        return [result_of(fields) for fields in reply["results"]]
 
     def producer(self, stream: str, *, timeout: float = 120) -> Producer:
         """A request is retried for `timeout` seconds."""
@@ -81,7 +67,7 @@ class Cluster:
     ) -> Subscription:
         """Follows queries or alarms. Each goes on from the cursor file, its `Cursor` or `start`, in that order.
 
-        `on_notice` hears of every mark, notice and stop, and `on_stale` of when results cease and begin to get through.
+        `on_notice` hears of every mark and notice, and of each end and next life of a query, and `on_stale` of when results cease and begin to get through.
         Both are called while you ask for the next window, and by default they log.
         """
         if start not in ("kept", "now", "raised"):
@@ -93,11 +79,16 @@ class Cluster:
             )
             saved = file.load() if file else {}
             places = [saved.get(query if isinstance(query, str) else query.name, query) for query in wanted]
+            alarms = {
+                query if isinstance(query, str) else query.name
+                for query in wanted
+                if start == "raised" or (isinstance(query, Cursor) and query.raised)
+            }
             for attempt in itertools.count():
                 positions = Positions(self._cursor_of(place, start, attempt) for place in places)
                 try:
                     feed = Feed(self._nodes, positions, on_stale)
-                    subscription = Subscription(feed, positions, file, on_notice, self._timeout)
+                    subscription = Subscription(feed, positions, alarms, file, on_notice, self._timeout)
                     break
                 except MillraceError as error:
                     if error.code != "past_retention" or start != "kept" or attempt == TRIES_AT_KEPT_RESULTS:
@@ -153,8 +144,3 @@ def connect(
         ca or os.environ.get("MILLRACE_CA") or None,
     )
     return Cluster(nodes, timeout)
-
-
-def _result_of(fields: dict[str, Any]) -> Result:
-    rows = [dict(zip(fields["columns"], values, strict=True)) for values in fields.get("rows", ())]
-    return Result(rows, fields.get("name"), fields.get("starts_at"), fields.get("ends_at"), fields.get("notice"))

@@ -1,6 +1,7 @@
 """Keeps cursors in a SQLite file, which a crash cannot tear and two programs cannot share."""
 
 import contextlib
+import ctypes
 import os
 import sqlite3
 from collections.abc import Iterable, Iterator
@@ -44,6 +45,10 @@ class CursorFile:
 
     def close(self) -> None:
         self._file.close()
+
+    def disown(self) -> None:
+        """For a forked child. Closing the file there, even as Python ends, would delete the log that the parent writes."""
+        ctypes.pythonapi.Py_IncRef(ctypes.py_object(self._file))
 
     @contextlib.contextmanager
     def _explained(self) -> Iterator[None]:

@@ -37,6 +37,7 @@ class Positions:
         self._progress: int | None = None
         self._notice_progress: int | None = None
         self._witness: int | None = None
+        self.must_resume = False
 
     def name_of(self, spelling: str) -> str:
         return self._spellings.get(spelling) or self._spellings[spelling.lower()]
@@ -72,6 +73,7 @@ class Positions:
         self._open = set(self._own) - self._forgotten
         self._own = {cursor.name: cursor for cursor in self.cursors()}
         self._progress = self._notice_progress = None
+        self.must_resume = False
         return [replace(cursor, ended=name in self._forgotten) for name, cursor in self._own.items()]
 
     def on_window(self, name: str, end: int) -> None:
@@ -86,6 +88,16 @@ class Positions:
         self._own[name] = replace(self.cursor(name), ended=True)
         if not goes_on:
             self._open.discard(name)
+
+    def later_lives(self, line: Mapping[str, Any]) -> dict[str, int]:
+        """Those of a progress line that are other than a name has had."""
+        lives = {self.name_of(spelling): life for spelling, life in line.get("lives", {}).items()}
+        return {name: life for name, life in lives.items() if self._own[name].life not in (None, life)}
+
+    def begin_with_raised(self, name: str) -> None:
+        """The present reply is of no further use."""
+        self._own[name] = replace(self._own[name], raised=True)
+        self.must_resume = True
 
     def on_progress(self, line: Mapping[str, Any]) -> None:
         for spelling in line.get("going_on", ()):

@@ -13,6 +13,10 @@ class MillraceError(Exception):
         self.retryable = retryable
         self.retry_after = retry_after
 
+    def __reduce__(self) -> tuple[Any, ...]:
+        """A pool of processes pickles it, which by default would call the constructor with the message alone."""
+        return _blank, (type(self), *self.args), vars(self)
+
 
 class UnsentRowsError(MillraceError):
     """A producer's request failed. `rows` has its rows and all later ones, in order, as they would have been sent.
@@ -32,6 +36,10 @@ class QueryStoppedError(MillraceError):
     def __init__(self, query: str, cause: MillraceError) -> None:
         super().__init__(cause.code, f"query {query} has stopped: {cause}")
         self.query = query
+
+
+def _blank(kind: type[MillraceError], *args: object) -> MillraceError:
+    return kind.__new__(kind, *args)
 
 
 def error_of(fields: Mapping[str, Any]) -> MillraceError:

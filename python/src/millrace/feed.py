@@ -86,7 +86,7 @@ class Feed:
             else:
                 standing_still += "progress" in line
             yield line
-            if self._positions.all_ended():
+            if self._positions.all_ended() or self._positions.must_resume:
                 return
             if standing_still >= LINES_OF_STANDING_STILL or self._route.is_cancelled:
                 raise MillraceError("unavailable", "progress stands still", retryable=True)

@@ -9,6 +9,7 @@ from collections.abc import Sequence
 from urllib.parse import SplitResult, urlsplit
 
 from .errors import MillraceError
+from .witness import Witness
 
 
 class Nodes:
@@ -27,6 +28,7 @@ class Nodes:
         self.headers = {} if token is None else {"Authorization": f"Bearer {token}"}
         self.preferred = random.randrange(len(self._urls))
         self.has_answered = False
+        self.witness = Witness()
 
     def __len__(self) -> int:
         return len(self._urls)

@@ -1,21 +1,17 @@
 """Sends rows to a stream, in order and exactly once."""
 
-import atexit
 import datetime
 import itertools
 import json
-import logging
-import math
-import os
 import threading
 import time
 import uuid
-import weakref
 from collections import deque
 from dataclasses import dataclass, field
 from typing import Any
 from urllib.parse import quote
 
+from . import process
 from .errors import MillraceError, UnsentRowsError
 from .nodes import Nodes
 from .route import Request, Route
@@ -26,9 +22,6 @@ MOST_BATCHES = 32
 PATIENCE = 0.3
 BYTES_PER_SECOND_OF_PATIENCE = 2_000_000
 BACKLOG_SECONDS = 0.5
-WITNESS_AFTER_SECONDS = 1.0
-
-log = logging.getLogger("millrace")
 
 
 @dataclass
@@ -38,6 +31,8 @@ class _Batch:
     size: int = 0
     is_sealed: bool = False
     sent_through: str | None = None
+    witness: dict[str, str] = field(default_factory=dict)
+    """As its latest try had it."""
 
 
 class Producer:
@@ -56,9 +51,7 @@ class Producer:
         self._timeout = timeout
         self._id = f"python-{uuid.uuid4()}"
         self._numbers = itertools.count()
-        self._witness = 0
-        self._cluster_id: str | None = None
-        self._acknowledged_at = -math.inf
+        self._witness = nodes.witness
         self._lock = threading.Lock()
         self._changed = threading.Condition(self._lock)
         self._batches: deque[_Batch] = deque()
@@ -66,8 +59,8 @@ class Producer:
         self._has_raised = False
         self._closed_because: str | None = None
         threading.Thread(target=self._send_all, name=f"millrace producer of {stream}", daemon=True).start()
-        atexit.register(self.finish)
-        _producers.add(self)
+        process.finish_at_exit(self.finish)
+        process.disown_at_fork(self)
 
     def __enter__(self) -> "Producer":
         return self
@@ -112,8 +105,8 @@ class Producer:
         with self._lock:
             self._closed_because = "the producer is closed"
             self._changed.notify_all()
-        atexit.unregister(self.finish)
         self.flush()
+        process.forget(self.finish)
 
     def finish(self) -> None:
         """As `close`, but it does not raise a failure that a call has already raised."""
@@ -126,7 +119,7 @@ class Producer:
         self._changed = threading.Condition(self._lock)
         self._batches = deque()
         self._failure = None
-        self._closed_because = "the producer was made before this process was forked; make one in each process"
+        self._closed_because = str(process.forked_error("producer"))
 
     def _add(self, line: str) -> None:
         if self._failure or self._closed_because:
@@ -148,7 +141,7 @@ class Producer:
     def _raise_failure(self) -> None:
         if self._failure:
             self._has_raised = True
-            atexit.unregister(self.finish)
+            process.forget(self.finish)
             raise self._failure
 
     def _send_all(self) -> None:
@@ -183,42 +176,25 @@ class Producer:
 
     def _send(self, batch: _Batch) -> None:
         body = "\n".join(batch.lines).encode()
-        number = next(self._numbers)
+        number = next(self._numbers) if batch.lines else None
         patience = PATIENCE + len(body) / BYTES_PER_SECOND_OF_PATIENCE
         request = Request("POST", self._path, patience, body, lambda: self._headers(batch, number), writes=True)
         reply = self._route.call(request, self._timeout)
         if batch.lines:
             self.accepted += reply.fields["accepted"]
             self.late += reply.fields.get("late", 0)
-            self._witness = reply.fields["accepted_at"]
-            self._acknowledged_at = time.monotonic()
-            self._cluster_id = reply.headers.get("Cluster-Id", self._cluster_id)
-        if lost_since := reply.headers.get("Lost-Since"):
-            log.error("The cluster's disks were rolled back, and rows that it accepted after %s are gone", lost_since)
+            self._witness.on_ack(
+                reply.fields["accepted_at"], batch.witness, reply.headers["Cluster-Id"], reply.headers["Lost-Since"]
+            )
 
-    def _headers(self, batch: _Batch, number: int) -> dict[str, str]:
+    def _headers(self, batch: _Batch, number: int | None) -> dict[str, str]:
         now = time.monotonic()
         headers = {"Content-Type": "application/x-ndjson", "Producer-Id": self._id}
-        if batch.lines:
-            headers["Producer-Seq"] = str(number)
+        if number is not None:
+            batch.witness = self._witness.headers()
+            headers |= {"Producer-Seq": str(number)} | batch.witness
         if batch.sent_through:
             headers["Sent-Through"] = batch.sent_through
         if now - batch.opened_at >= BACKLOG_SECONDS:
             headers["Request-Age"] = str(round(1000 * (now - batch.opened_at)))
-        if now - self._acknowledged_at >= WITNESS_AFTER_SECONDS:
-            headers["Witness"] = str(self._witness)
-            if self._cluster_id:
-                headers["Cluster-Id"] = self._cluster_id
         return headers
-
-
-_producers: weakref.WeakSet[Producer] = weakref.WeakSet()
-
-
-def _disown_all() -> None:
-    for producer in _producers:
-        producer._disown()
-
-
-if hasattr(os, "register_at_fork"):
-    os.register_at_fork(after_in_child=_disown_all)

@@ -64,6 +64,8 @@ def _plain(value: object) -> object:
     if isinstance(value, datetime.datetime):
         return _zoned(value).astimezone(datetime.timezone.utc).isoformat(timespec="milliseconds")
     if isinstance(value, decimal.Decimal):
+        if not value.is_finite():
+            raise ValueError(f"no column can hold {value}")
         return str(value)
     if isinstance(value, Mapping):
         return dict(value)

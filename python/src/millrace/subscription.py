@@ -1,10 +1,13 @@
 """Follows queries through node failures, with no window repeated or missed."""
 
 import itertools
+import math
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Container, Iterator
+from functools import partial
 
+from . import process
 from .cursor_file import CursorFile
 from .cursors import Cursor, Positions
 from .errors import MillraceError, QueryStoppedError, error_of
@@ -24,21 +27,33 @@ class Subscription:
         self,
         feed: Feed,
         positions: Positions,
+        alarms: Container[str],
         file: CursorFile | None,
         on_notice: Callable[[Notice], object],
         timeout: float,
     ) -> None:
+        """`alarms` are the names whose windows must add up to what is raised."""
         self._feed = feed
+        self._alarms = alarms
         self._positions = positions
         self._file = file
         self._on_notice = on_notice
-        self._saved_at = 0.0
+        self._saves_at = -math.inf
         self._reading = threading.Lock()
-        self._in_hand: Window | None = None
+        self._on_commit: Callable[[], None] | None = None
         self._stops: dict[str, MillraceError] = {}
+        self._drops: dict[str, int] = {}
+        """When each name's query ended, if no later one has begun. A reply that resumes says so again."""
         self._source = feed.lines(timeout)
         # The first line fixes when "now" was, and a refusal belongs to the call that subscribed.
-        self._lines: Iterator[Line] = itertools.chain(list(itertools.islice(self._source, 1)), self._source)
+        first = list(itertools.islice(self._source, 1))
+        for line in first:
+            if "progress" in line:
+                self._read_progress({**line, "lives": {}} if positions.later_lives(line) else line)
+        self._windows: Iterator[Window] = itertools.chain.from_iterable(
+            map(self._read, itertools.chain(first, self._source))
+        )
+        process.disown_at_fork(self)
 
     def __enter__(self) -> "Subscription":
         return self
@@ -57,10 +72,8 @@ class Subscription:
         try:
             with self._reading:
                 self.commit()
-                for line in self._lines:
-                    if window := self._read(line):
-                        self._in_hand = window
-                        return window
+                for window in self._windows:
+                    return window
         except BaseException:
             # A line may be half read, so going on could skip it.
             self.close()
@@ -73,10 +86,9 @@ class Subscription:
 
     def commit(self) -> None:
         """Counts the latest window as handled."""
-        window, self._in_hand = self._in_hand, None
-        if window:
-            self._positions.on_window(window.query, window.end)
-            self._save(window.query)
+        step, self._on_commit = self._on_commit, None
+        if step:
+            step()
 
     def cursors(self) -> list[Cursor]:
         """Where to resume, for a program that stores that itself. Give them to `subscribe` in place of the names."""
@@ -97,49 +109,96 @@ class Subscription:
 
     def close(self) -> None:
         """Lets go of the connection and the cursor file. Safe to repeat."""
-        self._lines = iter(())
+        self._windows = iter(())
         self._source.close()
         file, self._file = self._file, None
         if file:
             file.close()
 
-    def _read(self, line: Line) -> Window | None:
+    def _disown(self) -> None:
+        def refuse() -> Window:
+            raise process.forked_error("subscription")
+
+        file, self._file = self._file, None
+        if file:
+            file.disown()
+        self._reading = threading.Lock()
+        # Another thread may have been inside the feed, which then cannot be closed.
+        self._source = (line for line in list[Line]())
+        self._windows = iter(refuse, None)
+
+    def _read(self, line: Line) -> Iterator[Window]:
         if "short" in line:
             self._read_notice(line)
         elif "query" in line:
-            return self._read_result(self._positions.name_of(line["query"]), line)
+            yield from self._read_result(self._positions.name_of(line["query"]), line)
         elif "progress" in line:
-            self._positions.on_progress(line)
-            for spelling in line.get("lives", ()):
-                self._stops.pop(self._positions.name_of(spelling), None)
-            if self._file and time.monotonic() - self._saved_at >= SAVE_PROGRESS_EVERY:
-                self._file.save(self._positions.cursors())
-                self._saved_at = time.monotonic()
-        return None
+            for name, life in self._positions.later_lives(line).items():
+                yield from self._begin(name, life)
+            self._read_progress(line)
 
-    def _read_result(self, name: str, line: Line) -> Window | None:
-        gap, partial = line.get("gap", False), line.get("partial", False)
+    def _read_progress(self, line: Line) -> None:
+        self._positions.on_progress(line)
+        for spelling in line.get("lives", ()):
+            self._stops.pop(self._positions.name_of(spelling), None)
+        if self._file and time.monotonic() >= self._saves_at:
+            self._file.save(self._positions.cursors())
+            self._saves_at = time.monotonic() + SAVE_PROGRESS_EVERY
+
+    def _begin(self, name: str, life: int) -> Iterator[Window]:
+        """A cursor that has rested gets all of a new alarm's changes. Any other may have passed over some."""
+        has_nothing_raised = self._drops.pop(name, None) is not None
+        self._on_notice(Notice(name, "began", life, life))
+        if name in self._alarms and not has_nothing_raised:
+            if self._positions.cursor(name).ended:
+                yield Window(name, life, life, [], is_snapshot=True)
+            else:
+                self._positions.begin_with_raised(name)
+
+    def _read_result(self, name: str, line: Line) -> Iterator[Window]:
+        gap = line.get("gap", False)
         if "rows" in line:
-            return self._told(Window(name, line["window_start"], line["window_end"], line["rows"], gap, partial))
-        if "as_of" in line:
-            return self._told(Window(name, line["as_of"], line["as_of"], line["raised"], gap, is_snapshot=True))
-        if "lost" in line:
+            start, end = line["window_start"], line["window_end"]
+            yield self._in_hand(Window(name, start, end, line["rows"], gap, line.get("partial", False)))
+        elif "as_of" in line:
+            as_of, held_back = line["as_of"], line.get("held_back", 0)
+            yield self._in_hand(Window(name, as_of, as_of, line["raised"], gap, is_snapshot=True, held_back=held_back))
+        elif "lost" in line:
             self._on_notice(Notice(name, "lost", line["lost"]["from"], line["lost"]["to"]))
-            self._positions.on_window(name, line["lost"]["to"])
+            self._pass(name, line["lost"]["to"])
         elif "error" in line:
             self._stops[name] = error_of(line["error"])
             after = self._positions.cursor(name).after or 0
             self._on_notice(Notice(name, "stopped", after, after, onward=True, reason=str(self._stops[name])))
-            self._positions.on_end(name, "going_on" in line)
+            self._end(name, "going_on" in line)
         elif "ends_at" in line:
-            self._positions.on_end(name, "going_on" in line)
-        self._save(name)
-        return None
+            at = line["ends_at"]
+            is_news = self._drops.get(name) != at
+            if is_news:
+                self._drops[name] = at
+                self._on_notice(Notice(name, "dropped", at, at))
+            self._on_commit = partial(self._end, name, "going_on" in line)
+            if is_news and name in self._alarms:
+                yield Window(name, at, at, [], is_snapshot=True)
+            self.commit()
 
-    def _told(self, window: Window) -> Window:
-        if window.gap or window.partial:
-            self._on_notice(Notice(window.query, "gap" if window.gap else "partial", window.start, window.end))
+    def _in_hand(self, window: Window) -> Window:
+        if window.gap:
+            self._on_notice(Notice(window.query, "gap", window.start, window.end))
+        if window.partial:
+            self._on_notice(Notice(window.query, "partial", window.start, window.end))
+        if window.held_back:
+            self._on_notice(Notice(window.query, "held_back", window.start, window.end, window.held_back))
+        self._on_commit = partial(self._pass, window.query, window.end)
         return window
+
+    def _pass(self, name: str, end: int) -> None:
+        self._positions.on_window(name, end)
+        self._save(name)
+
+    def _end(self, name: str, goes_on: bool) -> None:
+        self._positions.on_end(name, goes_on)
+        self._save(name)
 
     def _read_notice(self, line: Line) -> None:
         short = line["short"]
