@@ -34,11 +34,16 @@ final class ArchiveReader {
         this.isPinned = isPinned;
         this.store = store;
         this.manifest = manifest;
-        manifest.indexes()
-                .forEach(blob -> indexes.put(
-                        Codec.of(Manifest.Index.class).decode(read(blob)).entries(), blob));
+        manifest.indexes().forEach(index -> indexes.put(decode(index), index));
         lengths = store.list();
-        entries().flatMap(Entry::blobs).forEach(blob -> checkLength(blob, lengths.get(blob.name())));
+        checkLengths(entries());
+    }
+
+    /** For the index of an earlier backup that is kept. It too sees that every object is there. */
+    List<Entry> entriesIn(Blob index) {
+        List<Entry> entries = decode(index);
+        checkLengths(entries.stream());
+        return entries;
     }
 
     static MillraceException refusal(ArchiveStore store, String why) {
@@ -95,6 +100,14 @@ final class ArchiveReader {
                 .flatMap(file -> file.pieces().stream())
                 .forEach(blob -> whole.putRaw(read(blob)));
         return LostResults.in(SealedFile.contentOf(whole.view()), copy.through());
+    }
+
+    private List<Entry> decode(Blob index) {
+        return Codec.of(Manifest.Index.class).decode(read(index)).entries();
+    }
+
+    private void checkLengths(Stream<Entry> entries) {
+        entries.flatMap(Entry::blobs).forEach(blob -> checkLength(blob, lengths.get(blob.name())));
     }
 
     private void checkLength(Blob blob, @Nullable Long length) {

@@ -6,6 +6,8 @@ import dev.millrace.records.Invariants;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.records.wire.Codec;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -29,8 +31,10 @@ final class ArchiveWriter {
     private final Set<Blob> stored = new LinkedHashSet<>();
 
     private Map<List<Entry>, Blob> indexes;
-    /** The oldest first, each with its blobs. */
-    private final Map<KeptState, List<Blob>> kept = new LinkedHashMap<>();
+    /** The oldest first. */
+    private final List<KeptState> kept;
+    /** They share most of these. */
+    private final Map<Blob, List<Entry>> keptIndexes = new LinkedHashMap<>();
 
     private Manifest manifest;
     private long nextNumber;
@@ -47,12 +51,8 @@ final class ArchiveWriter {
         found = found != null ? found : new Manifest(0, 0, id, null, List.of());
         ArchiveReader reader = new ArchiveReader(store, found, false);
         indexes = reader.indexes();
-        for (KeptState state : KeptState.in(store)) {
-            kept.put(
-                    state,
-                    blobsOf(new ArchiveReader(store, state.asManifest(found.writer()), true).indexes())
-                            .toList());
-        }
+        kept = new ArrayList<>(KeptState.in(store));
+        indexesOfKept().forEach(index -> keptIndexes.put(index, reader.entriesIn(index)));
         manifest = new Manifest(found.level(), found.clusterId(), id, found.end(), found.indexes());
         // A failed run's leftovers may leave no room for the manifest, so they go first where that is safe.
         if (!store.isLocked()) {
@@ -153,28 +153,32 @@ final class ArchiveWriter {
     }
 
     private void reviewKept(Optional<String> deletion, long now) {
-        List<KeptState> before = List.copyOf(kept.keySet());
-        kept.keySet().removeIf(state -> state.keptUntil() <= now);
+        List<KeptState> before = List.copyOf(kept);
+        kept.removeIf(state -> state.keptUntil() <= now);
         Head end = manifest.end();
-        // A run that was killed may have kept it already.
-        if (end != null
-                && deletion.isPresent()
-                && kept.keySet().stream().noneMatch(state -> state.end().equals(end))) {
-            kept.put(
-                    new KeptState(
-                            manifest.level(),
-                            manifest.clusterId(),
-                            end,
-                            manifest.indexes(),
-                            deletion.get(),
-                            now + KeptState.KEPT_MS),
-                    blobsOf(indexes).toList());
-            kept.keySet().retainAll(KeptState.thinned(List.copyOf(kept.keySet())));
+        if (end != null && deletion.isPresent()) {
+            // A run that was killed may have kept it already.
+            kept.removeIf(state -> state.end().equals(end));
+            kept.add(new KeptState(
+                    manifest.level(),
+                    manifest.clusterId(),
+                    end,
+                    manifest.indexes(),
+                    deletion.get(),
+                    now + KeptState.KEPT_MS));
+            indexes.forEach((entries, index) -> keptIndexes.put(index, entries));
+            KeptState.surplusOf(deletion.get(), kept).ifPresent(kept::remove);
         }
-        List<KeptState> after = List.copyOf(kept.keySet());
-        if (!after.equals(before)) {
-            KeptState.save(after, store);
+        if (!kept.equals(before)) {
+            KeptState.save(kept, store);
+            keptIndexes.keySet().retainAll(indexesOfKept());
         }
+    }
+
+    private Set<Blob> indexesOfKept() {
+        return kept.stream()
+                .flatMap(state -> state.indexes().stream())
+                .collect(Collectors.toCollection(LinkedHashSet::new));
     }
 
     /** The archive as it was last committed. */
@@ -208,13 +212,15 @@ final class ArchiveWriter {
     }
 
     private Stream<Blob> committedBlobs() {
-        return Stream.concat(blobsOf(indexes), kept.values().stream().flatMap(List::stream))
+        return Stream.concat(
+                        blobsOf(indexes.values(), indexes.keySet()),
+                        blobsOf(keptIndexes.keySet(), keptIndexes.values()))
                 .distinct();
     }
 
-    private static Stream<Blob> blobsOf(Map<List<Entry>, Blob> indexes) {
+    private static Stream<Blob> blobsOf(Collection<Blob> indexes, Collection<List<Entry>> entries) {
         return Stream.concat(
-                indexes.values().stream(),
-                indexes.keySet().stream().flatMap(List::stream).flatMap(Entry::blobs));
+                indexes.stream(),
+                entries.stream().flatMap(List::stream).flatMap(Entry::blobs));
     }
 }

@@ -5,8 +5,8 @@ import dev.millrace.cluster.backup.Stock;
 import dev.millrace.cluster.backup.Unit;
 import dev.millrace.cluster.control.BackupProgress;
 import dev.millrace.cluster.control.CutHolds;
+import dev.millrace.cluster.sequencer.ArchivedState;
 import dev.millrace.cluster.ticks.Head;
-import dev.millrace.engine.time.rules.Level9;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -55,6 +55,9 @@ public final class Archiver {
     private final Map<Unit, Long> triedAt = new HashMap<>();
     /** With {@link #firstGoal}, how far the call under way has come. Doing the same again is no progress. */
     private final Set<Unit> copiedOnce = new HashSet<>();
+
+    /** Those of the last commit. */
+    private @Nullable Holdings committed;
 
     private long firstGoal;
     private long omissions;
@@ -105,6 +108,9 @@ public final class Archiver {
         copier = new UnitCopier(source, asker, archive, () -> omissions++);
         state = new StateCopier(source, asker, copier, archive, locker);
         log = new LogCopier(source, archive, () -> omissions++);
+        committed = archive.end() == null
+                ? null
+                : new Restorer(store, Restorer.ALONE, archive.manifest(), true).holdings();
         archive.committed().forEach(entry -> {
             if (entry instanceof Entry.UnitCopy copy && !copy.unit().equals(Unit.SEQUENCER)) {
                 units.put(copy.unit(), copy);
@@ -258,23 +264,19 @@ public final class Archiver {
         Set<Unit> needed = stock.needs().stream().map(Stock.Need::unit).collect(Collectors.toSet());
         units.keySet().retainAll(needed);
         triedAt.keySet().retainAll(needed);
-        Optional<String> deletion = archive.end() != null && keepsStates(inventory)
-                ? log.deletions.between(
-                        () -> new Restorer(store, Restorer.ALONE, archive.manifest(), true).view(), stock)
-                : Optional.empty();
+        ArchivedState now = state.now();
+        Holdings holdings = new Holdings(now);
+        Optional<String> deletion =
+                committed == null ? Optional.empty() : holdings.deletedSince(committed, now.view(), log.purged);
         archive.commit(
                 inventory,
                 deletion,
                 Stream.concat(Stream.concat(state.entries(), units.values().stream()), log.packsAt(stock)));
-        log.deletions.onCommit();
+        committed = holdings;
+        log.purged.clear();
         wholeAsOfMs = beganMs;
         source.tell(new BackupProgress(follows, stock.head().time()));
         return true;
-    }
-
-    /** The command of the release before would delete their blobs. */
-    private static boolean keepsStates(Inventory inventory) {
-        return inventory.level() >= Level9.BACKUPS_KEEP_STATES.edition().level();
     }
 
     private boolean isMet(Stock.Need need) {

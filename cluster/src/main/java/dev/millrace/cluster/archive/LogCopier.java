@@ -6,6 +6,7 @@ import dev.millrace.cluster.log.batches.BatchSource;
 import dev.millrace.cluster.log.batches.LoggedBatch;
 import dev.millrace.cluster.sequencer.SinkSecrets;
 import dev.millrace.cluster.ticks.Head;
+import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.Tick;
 import dev.millrace.cluster.view.TickBatch;
 import dev.millrace.records.ErrorCode;
@@ -14,6 +15,7 @@ import dev.millrace.records.MillraceException;
 import dev.millrace.records.wire.Codec;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +33,8 @@ final class LogCopier {
 
     private record Wanted(long tickIndex, long tickTime, TickBatch batch) {}
 
-    final Deletions deletions = new Deletions();
+    /** The ids of the queries whose results the ticks have purged since its owner last emptied this. */
+    final Set<Long> purged = new HashSet<>();
 
     private final Source source;
     private final Runnable onOmission;
@@ -88,7 +91,6 @@ final class LogCopier {
             if (!wanted.isEmpty()) {
                 copyBatches(stock);
             } else if (lastIndex + 1 < stock.cut().firstKeptTick()) {
-                deletions.onTicksMissed();
                 lastIndex = stock.cut().firstKeptTick() - 1;
                 wholeFrom = stock.head().index();
             } else {
@@ -112,7 +114,11 @@ final class LogCopier {
         Invariants.check(tick.index() == lastIndex + 1, "ticks are copied in order");
         ticks.add(tick.index(), tick.time(), out -> Codec.of(Tick.class).write(SinkSecrets.hiddenIn(tick), out));
         tick.batches().forEach(batch -> wanted.add(new Wanted(tick.index(), tick.time(), batch)));
-        deletions.take(tick);
+        for (Change change : tick.changes()) {
+            if (change instanceof Change.ResultsPurged purge) {
+                purged.add(purge.queryId());
+            }
+        }
         lastIndex = tick.index();
         lastTime = tick.time();
     }
@@ -160,7 +166,7 @@ final class LogCopier {
         wholeFrom = now.head().index();
     }
 
-    static Map<Integer, Stock.Retention> streamsOf(Stock stock) {
+    private static Map<Integer, Stock.Retention> streamsOf(Stock stock) {
         return stock.streams().stream().collect(Collectors.toMap(Stock.Retention::streamId, stream -> stream));
     }
 

@@ -80,7 +80,7 @@ public final class Restorer {
     /** The oldest first. */
     public static List<Kept> keptIn(ArchiveStore store) {
         return KeptState.in(store).stream()
-                .map(state -> new Kept(state.end().time(), state.deletion()))
+                .map(state -> new Kept(state.end().time(), state.shortWords()))
                 .toList();
     }
 
@@ -108,6 +108,10 @@ public final class Restorer {
     /** The cluster as of the archive's end, with the members that it had. */
     public ClusterView view() {
         return state.view();
+    }
+
+    Holdings holdings() {
+        return new Holdings(state);
     }
 
     public long totalBytes() {

@@ -8,7 +8,8 @@ import dev.millrace.cluster.control.BackupProgress;
 import dev.millrace.cluster.control.CutHolds;
 import dev.millrace.cluster.runtime.Build;
 import dev.millrace.cluster.view.Tick;
-import dev.millrace.engine.time.rules.Level8;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.MillraceException;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -42,12 +43,6 @@ final class Source {
         return Objects.requireNonNull(inventory).stock();
     }
 
-    /** Until the upgrade is finalized, the release before may restore the archive, and could unlock none. */
-    boolean hidesSecrets() {
-        return Objects.requireNonNull(inventory).level()
-                >= Level8.BACKUPS_HIDE_SECRETS.edition().level();
-    }
-
     Stock takeStock() {
         return takeInventory().stock();
     }
@@ -57,6 +52,10 @@ final class Source {
         Inventory taken = asker.fromAny(contacts(), address -> call(address, request, Inventory.class));
         if (taken.level() > Build.THIS.level()) {
             throw Dialect.outdated();
+        } else if (taken.level() < Build.THIS.lowestLevel()) {
+            throw new MillraceException(
+                    ErrorCode.BAD_REQUEST,
+                    "the cluster is at level " + taken.level() + "; use the command of the release that the nodes run");
         }
         inventory = taken;
         stockAtMs = line.steadyMs();

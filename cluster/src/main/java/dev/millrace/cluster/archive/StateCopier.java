@@ -69,16 +69,38 @@ final class StateCopier {
     Inventory catchUp() {
         Inventory inventory = fetchNews();
         Entry.UnitCopy base = Objects.requireNonNull(copy);
+        ArchivedState state = now();
         if (!commands.withheld.isEmpty()
-                || (fetched != null
-                        && source.hidesSecrets()
-                        && SinkSecrets.mayBeInState(SealedFile.contentOf(fetched)))) {
-            store(lockedState(base), base, commands.head);
+                || (fetched != null && SinkSecrets.mayBeInState(SealedFile.contentOf(fetched)))) {
+            Bytes locked = state.asFile(locker::lock)
+                    .orElseThrow(() -> new MillraceException(
+                            ErrorCode.UNAVAILABLE,
+                            "a long list of statements that defines a sink is still being applied"));
+            store(locked, base, commands.head);
             commands = new Commands(commands.head);
+            commands.state = state;
         } else if (fetched != null) {
             store(fetched, base, base.head());
         }
         return inventory;
+    }
+
+    /** As of the last {@link #catchUp}. What a statement does depends on the secrets that it finds, so it has the true ones. */
+    ArchivedState now() {
+        if (commands.state == null) {
+            commands.writer.flush();
+            Function<Blob, Bytes> blobs = archive.blobs();
+            ArchivedState state = new ArchivedState(
+                    fetched != null ? fetched : fileOf(Stream.of(Objects.requireNonNull(copy)), blobs),
+                    target -> locker.unlock(target).orElseThrow(() -> {
+                        copy = null;
+                        return new MillraceException(ErrorCode.UNAVAILABLE, "the sinks' secrets must be copied again");
+                    }));
+            replay(commands.packs, blobs, state);
+            commands.withheld.forEach(state::apply);
+            commands.state = state;
+        }
+        return commands.state;
     }
 
     static Bytes fileOf(Stream<Entry.UnitCopy> copy, Function<Blob, Bytes> blobs) {
@@ -125,23 +147,6 @@ final class StateCopier {
         return later.follow(voter, source.takeInventory());
     }
 
-    /** What a statement does depends on the secrets that it finds, so the commands need the true ones. */
-    private Bytes lockedState(Entry.UnitCopy base) {
-        commands.writer.flush();
-        Function<Blob, Bytes> blobs = archive.blobs();
-        ArchivedState state = new ArchivedState(
-                fetched != null ? fetched : fileOf(Stream.of(base), blobs),
-                target -> locker.unlock(target).orElseThrow(() -> {
-                    copy = null;
-                    return new MillraceException(ErrorCode.UNAVAILABLE, "the sinks' secrets must be copied again");
-                }));
-        replay(commands.packs, blobs, state);
-        commands.withheld.forEach(state::apply);
-        return state.asFile(locker::lock)
-                .orElseThrow(() -> new MillraceException(
-                        ErrorCode.UNAVAILABLE, "a long list of statements that defines a sink is still being applied"));
-    }
-
     private void store(Bytes file, Entry.UnitCopy base, Head head) {
         List<Blob> pieces = new ArrayList<>();
         for (int at = 0; at < file.length(); at += ArchiveWriter.FULL_BYTES) {
@@ -165,6 +170,8 @@ final class StateCopier {
         final List<Bytes> withheld = new ArrayList<>();
 
         private Head head;
+        /** What they have led to, once that has been asked for. */
+        private @Nullable ArchivedState state;
 
         Commands(Head after) {
             head = after;
@@ -176,8 +183,10 @@ final class StateCopier {
                 BackupRequest.CommandsRead read = source.ask(
                         voter, new BackupRequest.ReadCommands(head, goal.index()), BackupRequest.CommandsRead.class);
                 head = read.head();
-                if (!withheld.isEmpty()
-                        || (source.hidesSecrets() && read.commands().stream().anyMatch(SinkSecrets::mayBeInCommand))) {
+                if (state != null) {
+                    read.commands().forEach(state::apply);
+                }
+                if (!withheld.isEmpty() || read.commands().stream().anyMatch(SinkSecrets::mayBeInCommand)) {
                     withheld.addAll(read.commands());
                 } else {
                     writer.add(head.index(), head.time(), out -> read.commands().forEach(out::putBytes));

@@ -46,6 +46,13 @@ class ArchiveLevelTest {
     }
 
     @Test
+    void norDoesANewerOneFromAClusterWhoseReleaseWouldDeleteWhatItKeeps() {
+        assertThatThrownBy(() -> archiverOfClusterAt(Build.THIS.lowestLevel() - 1))
+                .hasMessageContaining("the release that the nodes run");
+        assertThat(store.list()).isEmpty();
+    }
+
+    @Test
     void aCommandThatKnowsNothingOfLevelsIsRefusedByTheNodes() {
         Bytes request = Dialect.request(
                 new BackupRequest.Addressed(0, 1, new BackupRequest.TakeStock(CutHolds.NONE, BackupProgress.NONE)));

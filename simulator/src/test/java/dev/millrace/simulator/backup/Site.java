@@ -34,6 +34,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -194,6 +195,11 @@ public final class Site {
         if (node != null) {
             request.accept(node);
         }
+    }
+
+    /** Does not wait for the reply. The node that it draws must be up. */
+    <T> CompletableFuture<T> send(Function<NodeApi, CompletableFuture<T>> request) {
+        return request.apply(Objects.requireNonNull(nodes.apply(anyAddress())));
     }
 
     /** Tries node after node while the refusals are retryable. */

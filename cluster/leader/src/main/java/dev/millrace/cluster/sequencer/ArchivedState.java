@@ -4,6 +4,7 @@ import dev.millrace.cluster.runtime.Disk;
 import dev.millrace.cluster.sequencer.history.TickKeeper;
 import dev.millrace.cluster.storage.SealedFile;
 import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Definition;
 import dev.millrace.cluster.view.Resettlement;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.SinkTarget;
@@ -33,6 +34,11 @@ public final class ArchivedState {
 
     public ClusterView view() {
         return state.view();
+    }
+
+    /** All the statements of the long request that is partly applied, if there is one. Those that only add something may be in instalments. */
+    public List<Definition> requestUnderWay() {
+        return state.requestUnderWay();
     }
 
     /** A file of the state as it is now, with each sink's target replaced. Empty while a long request that defines a sink is under way. */

@@ -33,6 +33,7 @@ import dev.millrace.cluster.view.Cases;
 import dev.millrace.cluster.view.Chain;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Definition;
 import dev.millrace.cluster.view.Outcome;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.ShardId;
@@ -154,6 +155,10 @@ public final class SequencerState {
     /** Whether a long request is being checked or applied. */
     boolean hasLongRequest() {
         return statements.hasLongRequest();
+    }
+
+    List<Definition> requestUnderWay() {
+        return statements.requestUnderWay();
     }
 
     /** Whether it must wait for a long request. */

@@ -69,6 +69,10 @@ final class StatementRule {
         return instalments.areUnderWay();
     }
 
+    List<Definition> requestUnderWay() {
+        return instalments.statements();
+    }
+
     /** Whether it must wait for a long request. */
     boolean holdUp(Submission submission) {
         return instalments.holdUp(submission, view) || gathering.holdsUp(submission, view.time());

@@ -5,7 +5,6 @@ import dev.millrace.engine.time.Edition;
 /** The rules that came with release 0.6.0. */
 public enum Level9 implements NewRule {
     ALERTS_KEEP_FIRING,
-    BACKUPS_KEEP_STATES,
     COUNTDOWNS_FOLLOW_TABLE_CHANGES,
     COUNTER_RESETS_ARE_WEIGHED,
     DROPS_TELL_OF_WINDOWS_GIVEN_UP,

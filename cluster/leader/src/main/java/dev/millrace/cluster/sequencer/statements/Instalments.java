@@ -107,6 +107,11 @@ public final class Instalments {
         return envelope != null;
     }
 
+    /** As they were submitted. Empty if no request is under way. */
+    public List<Definition> statements() {
+        return envelope == null ? List.of() : ((Submission.Definitions) envelope.submission()).statements();
+    }
+
     /** Whether the rest names queries to drop, which must not expire meanwhile. */
     public boolean areDrops() {
         return areDrops || isMixed;
