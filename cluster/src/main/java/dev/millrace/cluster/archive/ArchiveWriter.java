@@ -220,7 +220,6 @@ final class ArchiveWriter {
 
     private static Stream<Blob> blobsOf(Collection<Blob> indexes, Collection<List<Entry>> entries) {
         return Stream.concat(
-                indexes.stream(),
-                entries.stream().flatMap(List::stream).flatMap(Entry::blobs));
+                indexes.stream(), entries.stream().flatMap(List::stream).flatMap(Entry::blobs));
     }
 }

@@ -108,9 +108,8 @@ public final class Archiver {
         copier = new UnitCopier(source, asker, archive, () -> omissions++);
         state = new StateCopier(source, asker, copier, archive, locker);
         log = new LogCopier(source, archive, () -> omissions++);
-        committed = archive.end() == null
-                ? null
-                : new Restorer(store, Restorer.ALONE, archive.manifest(), true).holdings();
+        committed =
+                archive.end() == null ? null : new Restorer(store, Restorer.ALONE, archive.manifest(), true).holdings();
         archive.committed().forEach(entry -> {
             if (entry instanceof Entry.UnitCopy copy && !copy.unit().equals(Unit.SEQUENCER)) {
                 units.put(copy.unit(), copy);

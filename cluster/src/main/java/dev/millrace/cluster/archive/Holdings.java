@@ -44,7 +44,9 @@ final class Holdings {
             }
         }
         for (StreamInfo stream : view.catalog().liveStreams()) {
-            if (!stream.schema().isDerived() && !Staging.isStaged(stream) && !dropping.contains(stream.name().key())) {
+            if (!stream.schema().isDerived()
+                    && !Staging.isStaged(stream)
+                    && !dropping.contains(stream.name().key())) {
                 streams.put(
                         stream.id(),
                         new Held(
@@ -67,7 +69,8 @@ final class Holdings {
             Held now = streams.get(id);
             if (now == null
                     || now.retentionMs < before.retentionMs
-                    || now.outlivedThrough > Math.max(before.outlivedThrough, view.expiredThrough(before.retentionMs))) {
+                    || now.outlivedThrough
+                            > Math.max(before.outlivedThrough, view.expiredThrough(before.retentionMs))) {
                 harmed.add(before.name);
             }
         });

@@ -73,7 +73,8 @@ final class DeletionHistoriesTest {
 
     private void create(String stream, int queries) {
         sql("CREATE STREAM " + stream + " (id INT);"
-                + forEach(queries, "CREATE QUERY " + stream + "_%1$d AS SELECT id FROM " + stream + " WHERE id = %1$d"));
+                + forEach(
+                        queries, "CREATE QUERY " + stream + "_%1$d AS SELECT id FROM " + stream + " WHERE id = %1$d"));
         readers.put(stream, queries);
         retentionDays.put(stream, 1);
     }
@@ -82,7 +83,10 @@ final class DeletionHistoriesTest {
         switch (random.nextInt(5)) {
             case 0 -> drop(stream, "DROP STREAM " + stream + " CASCADE", random);
             case 1 ->
-                drop(stream, forEach(readers.get(stream), "DROP QUERY " + stream + "_%d") + ";DROP STREAM " + stream, random);
+                drop(
+                        stream,
+                        forEach(readers.get(stream), "DROP QUERY " + stream + "_%d") + ";DROP STREAM " + stream,
+                        random);
             case 2 -> {
                 sql("PURGE QUERY " + stream + "_0");
                 harmed.addAll(archived.keySet());
@@ -98,7 +102,8 @@ final class DeletionHistoriesTest {
     }
 
     private void lengthen(String stream, int days) {
-        sql("ALTER STREAM " + stream + " SET (retention = '" + retentionDays.merge(stream, days, Integer::sum) + " days')");
+        sql("ALTER STREAM " + stream + " SET (retention = '" + retentionDays.merge(stream, days, Integer::sum)
+                + " days')");
     }
 
     private void drop(String stream, String request, Random random) {
@@ -132,7 +137,8 @@ final class DeletionHistoriesTest {
     private Map<String, Integer> readersIn(ClusterView view) {
         Map<String, Integer> found = new TreeMap<>();
         view.catalog().liveStreams().stream()
-                .filter(stream -> owed.get(view.time()).containsKey(stream.name().key()))
+                .filter(stream ->
+                        owed.get(view.time()).containsKey(stream.name().key()))
                 .forEach(stream -> found.put(stream.name().key(), (int) view.catalog()
                         .queriesOn(stream.id())
                         .filter(query -> !query.isDropped())

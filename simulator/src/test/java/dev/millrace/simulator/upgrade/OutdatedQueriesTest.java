@@ -119,7 +119,6 @@ final class OutdatedQueriesTest {
     @Test
     void anOlderAlarmIsNamedOnlyIfAHoldOfItsCannotFindItsLimitAgain() throws IOException {
         Site site = open("older-plans/level-8-holds", 37);
-        site.runFor(5_000);
         String alarms = """
                 CREATE OR REPLACE ALARM by_key ON s JOIN t USING (k) PER k RAISE WHEN v > t.hi FOR %1$d SECONDS;
                 CREATE OR REPLACE ALARM at_once ON s JOIN t USING (k) RAISE WHEN v > %1$d * t.hi;
