@@ -6,8 +6,11 @@ import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.RuleChange;
 import dev.millrace.engine.window.WindowLimits;
 import dev.millrace.records.wire.Bytes;
+import dev.millrace.testkit.OwnHeap;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
@@ -115,6 +118,41 @@ class KeptValuesTest {
                         "SELECT MEDIAN(x)" + TestStream.hop(1_000_000, 1_000_000) + "GROUP BY window_end"),
                 row);
         assertThat(shard.checkpoint().length()).isLessThan(12 * 3000);
+    }
+
+    /** Each sees another span of it, so each has its own copy of the values. */
+    @Test
+    @OwnHeap(mib = 128)
+    void queriesThatBeganInsideOneWindowCloseItInLittleRoom() {
+        int queries = 300;
+        int values = 150_000;
+        long end = START + 1_000_000;
+        MegaGraph graph = Engine.newGraph(1);
+        WindowShard shard = Engine.newShard(Lane.WHOLE_SECONDS);
+        shard.changeRulesAt(Edition.NINTH, 0);
+        for (int id = 0; id < queries; id++) {
+            long start = START + 1000L * id;
+            RegisteredQuery query = stream.query(
+                    id, start, 1, "SELECT MEDIAN(x), COUNT(*)" + TestStream.hop(1_000_000, 1_000_000) + "GROUP BY window_end");
+            graph.add(query);
+            shard.add(query);
+            Bytes rows = stream.encode(LongStream.range(0, id + 1 < queries ? 1 : values)
+                    .mapToObj(n -> new Object[] {0L, (double) n, null})
+                    .toList());
+            MegaGraph.Fold fold = graph.open(Lane.WHOLE_SECONDS, start + 1000);
+            graph.fold(new LoggedRows(0, stream.schema(), start, id, rows, new int[0]), List.of(fold));
+            shard.merge(start + 1000, fold.finish().get(0));
+            shard.advanceTo(start + 1000);
+        }
+
+        Map<Long, List<Window>> results = new HashMap<>();
+        Window.collect(shard.advanceTo(end), results);
+
+        for (long id = 0; id < queries; id++) {
+            long zeros = queries - 1 - id;
+            assertThat(results.get(id))
+                    .containsExactly(new Window(end, List.of(List.of((values - 1 - zeros) / 2.0, values + zeros))));
+        }
     }
 
     /** A few folds, each of which is soon read through more windows than it keeps totals for. */

@@ -46,6 +46,10 @@ public final class ValueCounts {
         this.starts = starts;
     }
 
+    public long bytes() {
+        return (long) Long.BYTES * (numbers.length + counts.length) + (long) Integer.BYTES * starts.size();
+    }
+
     /** Ends the group before, if there is one. */
     public void beginGroup() {
         endGroup();

@@ -26,9 +26,6 @@ import org.jspecify.annotations.Nullable;
  * <p>One query's key may be another's argument, so a fold has a <em>form</em> for each number of keys that its queries have.
  */
 final class KeptValues {
-    /** A window of some groups, for queries with so many keys. */
-    record Span(SlidingGroups groups, int arrangement, int keyCount, long start, long end) {}
-
     private static final class Form {
         final ValueGroups.Shape shape;
 
@@ -156,7 +153,7 @@ final class KeptValues {
 
     /** What another of the fold's queries has made of the window, which spares this one the work. */
     Rollup.@Nullable Rolled findRolled(StandingQuery query, SlidingGroups groups, long start) {
-        return fold.scheduledCount == 1 ? null : commons.rolled.get(spanOf(query, groups, start));
+        return fold.scheduledCount == 1 ? null : commons.rolled.find(spanOf(query, groups, start));
     }
 
     Rollup.Rolled rollUp(
@@ -171,16 +168,13 @@ final class KeptValues {
                         projection.groupRows.layout)
                 : rollup.of(window, order, projection.groupRows.layout, query, projection.rowsInBlock(window));
         if (fold.scheduledCount > 1) {
-            if (!commons.rolled.isEmpty() && commons.rolled.keySet().iterator().next().end != query.nextEnd) {
-                commons.rolled.clear();
-            }
-            commons.rolled.put(spanOf(query, groups, start), rolled);
+            commons.rolled.keep(spanOf(query, groups, start), rolled);
         }
         return rolled;
     }
 
-    private static Span spanOf(StandingQuery query, SlidingGroups groups, long start) {
-        return new Span(
+    private static RolledWindows.Span spanOf(StandingQuery query, SlidingGroups groups, long start) {
+        return new RolledWindows.Span(
                 groups,
                 groups.arrangement(),
                 Objects.requireNonNull(query.projection).groupRows.keyCount(),

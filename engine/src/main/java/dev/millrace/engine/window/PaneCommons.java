@@ -7,9 +7,7 @@ import dev.millrace.engine.group.SharedPanes;
 import dev.millrace.engine.time.WindowGrid;
 import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.Map;
 import java.util.Set;
 
 /** What all the windowed folds of one shard share. */
@@ -19,8 +17,7 @@ final class PaneCommons {
     final SharedPanes shared;
     final WindowWriter writer;
 
-    /** Of the windows that are closing now, those that several queries may read. */
-    final Map<KeptValues.Span, Rollup.Rolled> rolled = new LinkedHashMap<>();
+    final RolledWindows rolled;
 
     final Interner<Set<WindowGrid>, Grids> grids = new Interner<>();
 
@@ -43,6 +40,7 @@ final class PaneCommons {
         merger = all.merger;
         shared = new SharedPanes(scratch, results.room::addState);
         this.results = results;
+        rolled = new RolledWindows(results.room);
         places.defaultReturnValue(SharedPanes.NOWHERE);
         writer = new WindowWriter(results, all);
         fullHeadroom = Math.min(results.limits.groups(), results.limits.groupSlides());

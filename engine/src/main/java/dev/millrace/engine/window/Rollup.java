@@ -8,6 +8,7 @@ import dev.millrace.engine.group.GroupKeys;
 import dev.millrace.engine.group.GroupRecords;
 import dev.millrace.engine.group.Groups;
 import dev.millrace.engine.group.ValueGroups;
+import dev.millrace.engine.group.SlidingGroups;
 import dev.millrace.engine.group.WindowGroups;
 import dev.millrace.engine.sharing.FoldShape;
 import dev.millrace.records.ColumnType;
@@ -82,7 +83,14 @@ final class Rollup {
      * @param order of the groups by key, unless that is the order of their numbers
      * @param overflows how many sums were too large for their type
      */
-    record Rolled(Rollup maker, WindowGroups coarse, int @Nullable [] order, List<ValueCounts> values, int overflows) {}
+    record Rolled(Rollup maker, WindowGroups coarse, int @Nullable [] order, List<ValueCounts> values, int overflows) {
+        /** As if it shared nothing with its fold but the keys of its groups. */
+        long bytes() {
+            long bytes = coarse.totals().retainedBytes() + (order == null ? 0 : (long) Integer.BYTES * order.length);
+            bytes += coarse.keys() instanceof SlidingGroups ? 0 : coarse.keys().retainedBytes();
+            return bytes + values.stream().mapToLong(ValueCounts::bytes).sum();
+        }
+    }
 
     Rollup(Shape shape, GroupRows fine) {
         this.shape = shape;

@@ -23,6 +23,8 @@ public final class Room {
     private static final int BYTES_FOR_A_GROUP = 8;
     private static final int FEWEST_GROUPS_COUNTED = 256;
 
+    private static final long FREE_SHARED_BYTES = 1 << 20;
+
     private final Runnable onFull;
     private final QueryWork work = new QueryWork(this);
     private long mostStateBytes = Long.MAX_VALUE;
@@ -95,6 +97,11 @@ public final class Room {
 
     long mostScratchBytes() {
         return mostScratchBytes;
+    }
+
+    /** What may be kept from one query's window for another's. It follows the state, so that the state's limits bound it too. */
+    long mostSharedBytes() {
+        return Math.min(mostScratchBytes / 2, FREE_SHARED_BYTES + stateBytes);
     }
 
     public QueryWork work() {

@@ -28,8 +28,8 @@ final class Shortlists {
 
     private static final int FEWEST_GROUPS = 64;
 
-    /** Of all that are kept together. */
-    private static final int MOST_GROUPS = 1 << 21;
+    /** Its value and its number, in lists that have room to grow. */
+    private static final int GROUP_BYTES = 16;
 
     /** A column of the group row, and its comparison with each of a query's first bounds. A group that fails one meets no fault in HAVING. */
     record Lead(Expr.Input column, List<Operator> comparisons) {
@@ -133,12 +133,17 @@ final class Shortlists {
     /** Of the windows that end at {@link #end}. */
     private final Map<Key, Order> orders = new HashMap<>();
 
+    private final Room room;
     private long end;
     private long groupCount;
 
     // For the query in hand.
     private @Nullable Shortlist shortlist;
     private @Nullable Order wanted;
+
+    Shortlists(Room room) {
+        this.room = room;
+    }
 
     /** Takes in hand a query whose window is about to be written. Returns how many of the groups it will read. */
     int begin(StandingQuery query, GroupRecords groups, long readsFrom) {
@@ -156,7 +161,7 @@ final class Shortlists {
         if (order.isSorted) {
             shortlist = order.within(lead, query.bounds);
             return shortlist.groups.length;
-        } else if (++order.readers == READERS_FOR_A_SORT && groupCount + groups.size() <= MOST_GROUPS) {
+        } else if (++order.readers == READERS_FOR_A_SORT && GROUP_BYTES * (groupCount + groups.size()) <= room.mostSharedBytes()) {
             groupCount += groups.size();
             wanted = order;
         }

@@ -27,7 +27,7 @@ final class WindowWriter {
     private final int[] everyRow;
     private final int[] passed;
     private final GroupBlock block;
-    private final Shortlists shortlists = new Shortlists();
+    private final Shortlists shortlists;
 
     /** How many aggregates of the window in hand overflowed. */
     private long overflows;
@@ -37,6 +37,7 @@ final class WindowWriter {
         passed = scratch.passed;
         block = scratch.block;
         this.results = results;
+        shortlists = new Shortlists(results.room);
         work = results.room.work();
         effort = work.effort;
         evaluator = new StrictEvaluator(effort);
