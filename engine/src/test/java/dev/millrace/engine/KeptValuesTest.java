@@ -133,7 +133,10 @@ class KeptValuesTest {
         for (int id = 0; id < queries; id++) {
             long start = START + 1000L * id;
             RegisteredQuery query = stream.query(
-                    id, start, 1, "SELECT MEDIAN(x), COUNT(*)" + TestStream.hop(1_000_000, 1_000_000) + "GROUP BY window_end");
+                    id,
+                    start,
+                    1,
+                    "SELECT MEDIAN(x), COUNT(*)" + TestStream.hop(1_000_000, 1_000_000) + "GROUP BY window_end");
             graph.add(query);
             shard.add(query);
             Bytes rows = stream.encode(LongStream.range(0, id + 1 < queries ? 1 : values)

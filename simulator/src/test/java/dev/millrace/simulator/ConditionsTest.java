@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.Node;
 import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
+import dev.millrace.cluster.sequencer.SequencerState;
 import dev.millrace.records.Ack;
 import dev.millrace.records.Condition;
+import dev.millrace.records.Limits;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.ResultValues;
 import dev.millrace.records.encoding.RowsWriter;
@@ -16,9 +19,11 @@ import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.fleet.Shape;
 import dev.millrace.simulator.history.Row;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -33,6 +38,8 @@ class ConditionsTest {
     private static final int ROWS = 5000;
     private static final int POINTS = 5000;
     private static final long SERIES = 17;
+    private static final long FREE_PRODUCER_BYTES = 4 << 20;
+    private static final Bytes ONE_ROW = Bytes.of("id\n1\n".getBytes(StandardCharsets.UTF_8));
 
     private final Scene scene = new Scene(3, "SELECT id FROM s");
     private final List<Long> log = new ArrayList<>();
@@ -63,7 +70,7 @@ class ConditionsTest {
     }
 
     @Test
-    void pointsAreChargedAndKeepWithinASmallHeapThroughARestart() {
+    void pointsKeepWithinASmallHeapThroughARestart() {
         long heapBytes = 64 << 20;
         Scene small = new Scene(Shape.ofNodes(3).withHeap(heapBytes), "SELECT id FROM s WHERE id < 0");
         for (int from = 0; from < 400_000; from += 5000) {
@@ -78,11 +85,40 @@ class ConditionsTest {
         }
 
         for (int node = 0; node < 3; node++) {
-            assertThat(small.machine(node).memory().share(MemoryUse.CATALOG).usedBytes())
-                    .isBetween(1L << 20, heapBytes / 6);
+            assertThat(stateOf(small, node).pointBytes()).isBetween(1L << 20, heapBytes / 6);
         }
         assertThat(sendTo(small, 1, 9).accepted()).isZero();
         assertThat(sendTo(small, 399_990, 400_001).accepted()).isOne();
+    }
+
+    @Test
+    void pointsAndNumbersHaveOnlyWhatWindowsLeave() {
+        long heapBytes = 64 << 20;
+        Scene small = new Scene(Shape.ofNodes(3).withHeap(heapBytes), "SELECT id FROM s WHERE id < 0");
+        MemoryAccount.Share windows = small.machine(1).memory().share(MemoryUse.WINDOWS);
+        small.world.runFor(1000);
+        long roomBytes = windows.limitBytes();
+        for (int from = 0; from < 150_000; from += 5000) {
+            sendTo(small, from, from + 5000);
+        }
+        for (int sequence = 0; sequence < Limits.REMEMBERED_SEQUENCES; sequence++) {
+            int number = sequence;
+            small.await(CompletableFuture.allOf(IntStream.range(0, 2200)
+                    .mapToObj(id -> small.node(id % 3)
+                            .ingest("s", RecordFormat.CSV, ONE_ROW, new ProducerNumber("meter" + id, number)))
+                    .toArray(CompletableFuture[]::new)));
+        }
+        assertThat(stateOf(small, 1).pointBytes()).isGreaterThan(heapBytes / 20);
+        assertThat(stateOf(small, 1).producerBytes()).isGreaterThan(FREE_PRODUCER_BYTES + heapBytes / 30);
+        assertThat(windows.limitBytes()).isEqualTo(roomBytes);
+
+        windows.take(roomBytes * 4 / 5);
+        small.world.runFor(5000);
+
+        assertThat(stateOf(small, 1).pointBytes()).isLessThan(heapBytes / 20);
+        assertThat(stateOf(small, 1).producerBytes()).isLessThan(FREE_PRODUCER_BYTES + heapBytes / 50);
+        assertThat(sendTo(small, 1, 9).accepted()).isZero();
+        assertThat(sendTo(small, 149_990, 150_001).accepted()).isOne();
     }
 
     @Test
@@ -90,6 +126,12 @@ class ConditionsTest {
         sendTo(scene, 0, 5000);
         scene.world.runFor(1000);
         assertThat(((Node) scene.node(0)).view().pointHalvings()).isZero();
+    }
+
+    private static SequencerState stateOf(Scene cluster, int node) {
+        CompletableFuture<SequencerState> state = new CompletableFuture<>();
+        ((Node) cluster.node(node)).observeSequencer((command, tick, after) -> state.complete(after));
+        return cluster.await(state);
     }
 
     /** 10,000 series take turns. */

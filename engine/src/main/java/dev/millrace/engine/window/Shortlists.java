@@ -161,7 +161,8 @@ final class Shortlists {
         if (order.isSorted) {
             shortlist = order.within(lead, query.bounds);
             return shortlist.groups.length;
-        } else if (++order.readers == READERS_FOR_A_SORT && GROUP_BYTES * (groupCount + groups.size()) <= room.mostSharedBytes()) {
+        } else if (++order.readers == READERS_FOR_A_SORT
+                && GROUP_BYTES * (groupCount + groups.size()) <= room.mostSharedBytes()) {
             groupCount += groups.size();
             wanted = order;
         }

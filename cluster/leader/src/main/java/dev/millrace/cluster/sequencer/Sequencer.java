@@ -57,10 +57,6 @@ public final class Sequencer implements Root {
 
     private static final long RETRY_GAP_MS = 2;
     private static final int CATALOG_PER_REPLIES = 16;
-    private static final int PRODUCERS_PERCENT_OF_CATALOG = 40;
-
-    /** So much is among a node's fixed costs, and in no share. */
-    private static final long FREE_PRODUCER_BYTES = 4 << 20;
 
     /** For tests that judge the sequencer itself. */
     public interface Observer {
@@ -79,6 +75,7 @@ public final class Sequencer implements Root {
     private final Followers followers;
     private final StepWitness stepWitness;
     private final TableLoads tableLoads;
+    private final RepeatsRoom repeatsRoom;
     private final MemoryAccount.Share.Holding textsAndReplies;
     private final WaitingEnvelopes waiting = new WaitingEnvelopes();
     private final Map<String, Decision> admissions = new LinkedHashMap<>();
@@ -111,6 +108,7 @@ public final class Sequencer implements Root {
         followers = new Followers(state::isPast);
         stepWitness = new StepWitness(state.view());
         textsAndReplies = environment.memory().share(MemoryUse.CATALOG).newHolding();
+        repeatsRoom = new RepeatsRoom(environment.memory(), control::windowsClaims);
         tableLoads = new TableLoads(
                 state.view(),
                 environment.memory().share(MemoryUse.TABLES),
@@ -371,11 +369,7 @@ public final class Sequencer implements Root {
                 ? new Envelope(
                         envelope.incarnation(), envelope.number(), envelope.settledBelow(), control.admit(request))
                 : envelope);
-        long producersLimit = FREE_PRODUCER_BYTES + catalog.mostBytes() * PRODUCERS_PERCENT_OF_CATALOG / 100;
-        if (state.producerBytes() > producersLimit) {
-            decisions.add(new Decision.TrimProducers(producersLimit - producersLimit / 8));
-        }
-        PointsRoom.review(state.view(), state.pointBytes(), catalog.mostBytes()).ifPresent(decisions::add);
+        repeatsRoom.review(state, decisions::add);
         Proposal proposal = new Proposal(time, List.copyOf(due.values()), decisions);
         unapplied.put(time, due.keySet());
         admissions.clear();
@@ -387,11 +381,7 @@ public final class Sequencer implements Root {
     }
 
     private void charge() {
-        long pointBytes = Math.min(
-                state.pointBytes(),
-                PointsRoom.bytesIn(environment.memory().share(MemoryUse.CATALOG).mostBytes()));
-        textsAndReplies.resize(
-                state.ownBytes() + pointBytes + Math.max(0, state.producerBytes() - FREE_PRODUCER_BYTES));
+        textsAndReplies.resize(state.ownBytes());
     }
 
     private final class Replicated implements ReplicatedState {

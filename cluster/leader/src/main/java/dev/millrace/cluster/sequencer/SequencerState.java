@@ -144,11 +144,11 @@ public final class SequencerState {
         return registry.watermarks().problems(producerProgress()::idOf);
     }
 
-    long pointBytes() {
+    public long pointBytes() {
         return conditions.pointBytes();
     }
 
-    long producerBytes() {
+    public long producerBytes() {
         return producers.bytes();
     }
 

@@ -40,6 +40,7 @@ public final class MemoryAccount {
     private final Map<MemoryUse, Share> shares = new EnumMap<>(MemoryUse.class);
     private final AtomicLong stateBytes = new AtomicLong();
     private final FreeHeap freeHeap;
+    private final long heapBytes;
     private final long plannedBytes;
     private final long stateLimit;
     private final long windowsFloor;
@@ -59,6 +60,7 @@ public final class MemoryAccount {
 
     public MemoryAccount(long plannedBytes, long heapBytes, FreeHeap freeHeap) {
         this.plannedBytes = plannedBytes;
+        this.heapBytes = heapBytes;
         this.freeHeap = freeHeap;
         stateLimit = heapBytes * MemoryUse.STATE_PERCENT / 100;
         windowsFloor = heapBytes * MemoryUse.WINDOWS_FLOOR_PERCENT / 100;
@@ -75,6 +77,10 @@ public final class MemoryAccount {
 
     public FreeHeap freeHeap() {
         return freeHeap;
+    }
+
+    public long heapBytes() {
+        return heapBytes;
     }
 
     public long plannedBytes() {

@@ -34,7 +34,7 @@ public record WindowsClaim(long windowsBytes, long roomBytes, long catalogBytes,
 
     /** Null if the tables may come to take so much, and the spare rows that they grow by. */
     public @Nullable MillraceException refusalOf(long grownBytes) {
-        long keptBytes = windowsBytes + windowsBytes / 4;
+        long keptBytes = keptBytes();
         long stateBytes = stateBytes();
         if (grownBytes <= stateBytes / SMALL_TABLES_PART
                 || keptBytes <= stateBytes / 2
@@ -47,6 +47,15 @@ public record WindowsClaim(long windowsBytes, long roomBytes, long catalogBytes,
                         + (windowsBytes >> 20) + " of the " + (roomBytes >> 20)
                         + " MiB that tables leave them; nothing was applied. Drop a large query, delete rows with SQL,"
                         + " or give the nodes more memory. A small request that adds no key still gets in");
+    }
+
+    /** What no state has, and the windows do not need in order to grow. */
+    public long spareBytes() {
+        return Math.max(0, roomBytes - keptBytes());
+    }
+
+    private long keptBytes() {
+        return windowsBytes + windowsBytes / 4;
     }
 
     private long stateBytes() {
