@@ -7,7 +7,7 @@ const REASONS = {
   late: (count) => `${counted(count, "row")} came late`,
   delayed: () => "the cluster delayed rows",
   lost: () => "records may have been lost, or are in doubt",
-  rejected: () => "rows were rejected",
+  rejected: () => "rows were rejected, or points were split between requests",
 };
 
 export class Notices {

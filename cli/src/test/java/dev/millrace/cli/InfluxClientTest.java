@@ -27,6 +27,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -136,6 +137,38 @@ class InfluxClientTest {
         assertThat(Logs.column(client, "split", "kw")).containsExactly(3.0, 4.0, 5.0);
         assertThat(Logs.column(client, "split", "voltage")).containsExactly(190.0, null, null);
         assertThat(Logs.column(client, "split_rejected", "content")).containsExactly("split,meter=1 kw=3.5 10");
+    }
+
+    /** A line has one of 70 fields. The second pass is a retry that is cut elsewhere, and it goes further than the first. */
+    @Test
+    void everyFieldOfAPointCountsOnceWhereverBatchesAreCut() throws Exception {
+        String columns =
+                IntStream.range(0, 70).mapToObj(n -> ", f" + n + " INT").collect(Collectors.joining());
+        client.sql("CREATE STREAM cut (meter INT" + columns + "); CREATE TABLE kept (meter INT PRIMARY KEY" + columns
+                + "); CREATE QUERY last_field AS SELECT meter FROM cut WHERE f69 = 69");
+        for (String measurement : List.of("cut", "kept")) {
+            List<String> lines = IntStream.range(0, 3 * 70)
+                    .mapToObj(n -> "%s,meter=%d f%d=%3$d 10".formatted(measurement, n / 70, n % 70))
+                    .toList();
+            for (int from = 0; from < 100; from += 50) {
+                write(0, token, String.join("\n", lines.subList(from, from + 50)));
+            }
+            for (int from = 0; from < lines.size(); from += 42) {
+                write(1, token, String.join("\n", lines.subList(from, from + 42)));
+            }
+        }
+        List<Map<String, Object>> kept =
+                asAdmin("table", "kept").lines().map(Logs::parse).toList();
+        for (long field = 0; field < 70; field++) {
+            String name = "f" + field;
+            assertThat(Logs.column(client, "cut", name))
+                    .filteredOn(Objects::nonNull)
+                    .containsExactly(field, field, field);
+            assertThat(kept).map(row -> row.get(name)).containsExactly(field, field, field);
+        }
+        assertThat(asAdmin("sql", "SHOW STREAMS")).doesNotContain("cut_rejected", "kept_rejected");
+        assertThat(asAdmin("tail", "last_field", "--from-start", "--json", "-n1"))
+                .contains("\"cause\":\"rejected\"");
     }
 
     @Test

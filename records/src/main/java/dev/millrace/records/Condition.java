@@ -103,7 +103,9 @@ public sealed interface Condition
      *
      * @param asWritten the lines as release 0.2.0 knew them, if that differs
      * @param places for each line a long, and then a signed number: its stamp in nanoseconds less that of the line before. The long is
-     *     a hash of its series. If the stamp is {@link #UNSTAMPED}, it serves only {@code checksUnstamped}, as a hash of the whole line, and that of the series comes third
+     *     a hash of its series. If the stamp is {@link #UNSTAMPED}, it serves only {@code checksUnstamped}, as a hash of the whole line, and that of the series comes third.
+     *     After them all may come the columns that each line has fields for. They are the number of an earlier set, or the next number and then a
+     *     new set's bits as bytes. A release before 0.7.0 neither writes nor reads those
      * @param joined the lines that continue the row of the line before, in order
      * @param checksUnstamped whether to refuse a line with no stamp that came before. Only releases 0.4.0 and 0.5.0 ask for that
      */

@@ -76,7 +76,7 @@ public record Notice(Cause cause, long from, long to, long count, long at, boole
             case LATE -> count + (count == 1 ? " row" : " rows") + " came late";
             case DELAYED -> "rows were held up";
             case LOST -> "records or results were lost";
-            case REJECTED -> "rows were rejected";
+            case REJECTED -> "rows were rejected, or points were split between requests";
         };
     }
 }

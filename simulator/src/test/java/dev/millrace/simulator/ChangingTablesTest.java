@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.millrace.cluster.Node;
 import dev.millrace.cluster.delivery.Subscription;
 import dev.millrace.cluster.view.StatementResult;
+import dev.millrace.records.ColumnType;
 import dev.millrace.records.Limits;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.ResultValues;
+import dev.millrace.records.encoding.RowsWriter;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.Bytes;
@@ -48,6 +50,53 @@ class ChangingTablesTest {
         assertThat(valuesOf("k")).containsExactly(-1L, 5L, 6L);
         assertThat(valuesOf("j")).containsExactly(20L, 20L, 20L, 40L);
         assertThat(valuesOf("a")).containsOnlyOnce("raised").doesNotContain("cleared");
+    }
+
+    @Test
+    void aColumnThatAHeaderOrAnOlderWriterLeavesOutKeepsItsValue() {
+        RowsWriter older = new RowsWriter(List.of(ColumnType.BIGINT, ColumnType.INT, ColumnType.BOOLEAN));
+        older.putLong(0, 2);
+        older.putLong(1, 21);
+        older.endRow();
+        scene.sql(
+                0,
+                ADD + "CREATE QUERY k" + KVA
+                        + "INSERT INTO t VALUES (1, 10, 1), (2, 20, 2), (3, 30, 3), (4, 40, 4), (5, 50, 5), (6, 60, 6)");
+        load("t", "id,feeder\n1,11\n7,70");
+        scene.await(
+                scene.node(0).ingest("t", RecordFormat.BINARY, older.finish().bytes(), null));
+        load("t", "id,kva\n3,");
+        load("t", "id,feeder,_deleted\n4,,true\n4,41,false");
+        scene.await(scene.node(0)
+                .ingest("t", RecordFormat.NDJSON, Bytes.of("{\"id\":5}".getBytes(StandardCharsets.UTF_8)), null));
+        scene.sql(0, "INSERT INTO t (id, feeder) VALUES (6, 61)");
+        probe(1, 2, 3, 4, 5, 6, 7);
+
+        assertThat(valuesOf("k")).containsExactly(1L, 2L, -1L, -1L, -1L, -1L, -1L);
+        assertThat(valuesOf("j")).containsExactly(11L, 21L, 30L, 41L, -1L, 61L, 70L);
+    }
+
+    /** One node reads the staged rows from its saved copy, and the others have them from the log. */
+    @Test
+    void soDoesOneThatAllOfAReplacementLeavesOut() {
+        scene.sql(0, ADD + "CREATE QUERY k" + KVA + "UPDATE t SET kva = 5 WHERE id IN (1, 2)");
+        String staged = begin();
+        load(staged, "id,feeder\n1,11\n4,40");
+        scene.world.runFor(60_000);
+        scene.machine(0).kill();
+        scene.world.runFor(20_000);
+        commit(staged);
+        for (int node = 0; node < 3; node++) {
+            scene.await(scene.ingest(node, 1, 1));
+        }
+        probe(2, 4);
+        staged = begin();
+        load(staged, "id,feeder,kva\n1,12,");
+        commit(staged);
+        probe(1);
+
+        assertThat(valuesOf("k")).containsExactly(5L, 5L, 5L, -1L, -1L, -1L);
+        assertThat(valuesOf("j")).containsExactly(11L, 11L, 11L, -1L, 40L, 12L);
     }
 
     /** The saved copies are from before both changes, from between them, or from after both. */

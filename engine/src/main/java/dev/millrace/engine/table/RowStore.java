@@ -155,7 +155,7 @@ final class RowStore {
      * Appends the selected rows, apart from those that would change nothing. Their {@code _deleted} has no NULL. Returns how many more keys
      * have a row.
      */
-    int append(ColumnBatch batch, int[] positions, int count, BitSet swept) {
+    int append(ColumnBatch batch, int[] positions, int count, KeptCells kept, BitSet swept) {
         int gained = 0;
         ColumnVector[] keys = keyOf(batch);
         long[] deletes = batch.column(deleted).longs;
@@ -168,6 +168,10 @@ final class RowStore {
             }
             boolean existed = old != NONE && !isDeletion(old) && !swept.get(old);
             boolean exists = deletes[at] == 0;
+            if (exists && existed && !kept.isEmpty()) {
+                int row = old;
+                kept.forEachColumnOf(at, column -> column(column).fill(row, batch.column(column), at));
+            }
             if (exists != existed || (exists && !isSame(old, batch, at))) {
                 for (int column = 0; column < columns.length(); column++) {
                     column(column).set(size, batch.column(column), at);

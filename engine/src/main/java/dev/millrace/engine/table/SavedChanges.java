@@ -18,11 +18,14 @@ final class SavedChanges {
     /** The rows whose deletion {@link #table} has yet to be given. */
     private final BitSet gathered = new BitSet();
 
+    private final BitSet given = new BitSet();
+
     private Table table;
     private long since = Long.MIN_VALUE;
 
     SavedChanges(Table empty) {
         table = empty;
+        given.set(0, empty.schema().types().size());
     }
 
     long retainedBytes() {
@@ -32,18 +35,23 @@ final class SavedChanges {
     void add(TableChange change) {
         Invariants.check(change.since() >= since, "a table's changes come in order");
         if (change.since() > since) {
-            finish();
+            flush();
             since = change.since();
         }
-        ChangeReader reader = new ChangeReader(table.schema(), change);
+        Arrays.stream(change.kept()).forEach(given::clear);
+        ChangeReader reader = new ChangeReader(table.schema(), change, Merging.NONE);
         while (reader.next(table)) {
             if (!gather(reader)) {
-                table = finish().with(since, reader.batch, reader.positions, reader.count);
+                table = flush().with(since, reader.batch, reader.positions, reader.count, reader.kept);
             }
         }
     }
 
     Table finish() {
+        return flush().withGiven(given);
+    }
+
+    private Table flush() {
         if (!gathered.isEmpty()) {
             table = table.without(gathered, since);
             gathered.clear();

@@ -239,6 +239,12 @@ final class StoredColumn {
         }
     }
 
+    /** Copies one row's value to a place where the vector is NULL. */
+    void fill(int row, ColumnVector into, int at) {
+        into.nulls[at] = false;
+        gather(new int[] {row}, new int[] {at}, 1, into);
+    }
+
     private int placeOf(int row) {
         return survivors == null ? row : survivors.placeOf(row);
     }

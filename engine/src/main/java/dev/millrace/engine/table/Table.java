@@ -53,7 +53,11 @@ public final class Table {
     private final long retainedBytes;
     private final boolean isPacked;
 
-    private Table(Schema schema, RowStore store, Versions versions, long horizon) {
+    /** The columns that some change has not left out. It is never changed. */
+    private final BitSet given;
+
+    private Table(Schema schema, RowStore store, Versions versions, long horizon, BitSet given) {
+        this.given = given;
         this.schema = schema;
         this.store = store;
         this.versions = versions;
@@ -120,7 +124,8 @@ public final class Table {
                 later,
                 later.types().equals(schema.types()) ? store : store.withTypes(later.types()),
                 versions,
-                horizon);
+                horizon,
+                given);
     }
 
     /** The same object for all the values of a table that share their memory. */
@@ -166,7 +171,7 @@ public final class Table {
 
     /** Whether it has a row now for the key of each of these that is not a deletion. */
     public boolean hasEveryKeyOf(Bytes rows) {
-        ChangeReader reader = new ChangeReader(schema, TableChange.of(0, rows));
+        ChangeReader reader = new ChangeReader(schema, TableChange.of(0, rows), Merging.NONE);
         Matches found = new Matches();
         while (reader.next(this)) {
             findNewest(reader.batch, reader.positions, reader.count, found);
@@ -180,17 +185,34 @@ public final class Table {
 
     /** Changes come in order of time. */
     public Table with(TableChange change) {
-        Invariants.check(change.since() >= versions.times()[versions.newest()], "a table's changes come in order");
-        ChangeReader reader = new ChangeReader(schema, change);
-        Table table = this;
-        while (reader.next(table)) {
-            table = table.with(change.since(), reader.batch, reader.positions, reader.count);
-        }
-        return table;
+        return with(change, Merging.LEFT_OUT);
     }
 
-    /** From this instant it has the other's newest rows, and no others. That may be of an earlier version. Only what differs is a change. */
-    public Table withRowsOf(Table other, long since) {
+    public Table with(TableChange change, Merging merging) {
+        Invariants.check(change.since() >= versions.times()[versions.newest()], "a table's changes come in order");
+        ChangeReader reader = new ChangeReader(schema, change, merging);
+        Table table = this;
+        while (reader.next(table)) {
+            table = table.with(change.since(), reader.batch, reader.positions, reader.count, reader.kept);
+        }
+        reader.given.or(given);
+        return reader.given.equals(given) ? table : table.withGiven(reader.given);
+    }
+
+    Table withGiven(BitSet columns) {
+        return new Table(schema, store, versions, horizon, columns);
+    }
+
+    private IntStream columnsNeverGiven() {
+        return schema.declaredPlaces().filter(column -> !given.get(column));
+    }
+
+    /**
+     * From this instant it has the other's newest rows, and no others. That may be of an earlier version. Only what differs is a change.
+     *
+     * @param keepsLeftOut whether the rows that stay keep their values in the columns that all of the other's changes left out
+     */
+    public Table withRowsOf(Table other, long since, boolean keepsLeftOut) {
         Invariants.check(since >= versions.times()[versions.newest()], "a table's changes come in order");
         Table source = other.withSchema(schema);
         BitSet lacking = new BitSet();
@@ -203,9 +225,13 @@ public final class Table {
                     .forEach(lacking::set);
         }
         Table table = without(lacking, since);
+        KeptCells kept = new KeptCells();
+        if (keepsLeftOut) {
+            source.columnsNeverGiven().forEach(column -> kept.add(column, 0, ColumnBatch.MAX_ROWS));
+        }
         TableCursor theirs = source.rowsAt(Long.MAX_VALUE);
         for (ColumnBatch block = theirs.next(); block.rowCount() > 0; block = theirs.next()) {
-            table = table.with(since, block, TableCursor.EVERY_ROW, block.rowCount());
+            table = table.with(since, block, TableCursor.EVERY_ROW, block.rowCount(), kept);
         }
         return table;
     }
@@ -216,12 +242,12 @@ public final class Table {
      */
     Table without(BitSet rows, long since) {
         if (rows.cardinality() * TableSizes.rowBytes(schema) > storedRows() / Byte.SIZE) {
-            return new Table(schema, store, versions.sweeping(since, rows), horizon);
+            return new Table(schema, store, versions.sweeping(since, rows), horizon, given);
         }
         Table table = this;
         TableCursor few = new TableCursor(store, rows.stream(), new ColumnBatch(schema.types()));
         for (ColumnBatch block = few.next(); block.rowCount() > 0; block = few.next()) {
-            table = table.with(since, asDeletions(block), TableCursor.EVERY_ROW, block.rowCount());
+            table = table.with(since, asDeletions(block), TableCursor.EVERY_ROW, block.rowCount(), new KeptCells());
         }
         return table;
     }
@@ -244,7 +270,7 @@ public final class Table {
         if (time <= horizon) {
             return this;
         }
-        Table table = new Table(schema, store, versions, time);
+        Table table = new Table(schema, store, versions, time, given);
         return frees ? table.rebuilt(0) : table;
     }
 
@@ -272,7 +298,8 @@ public final class Table {
                         * TableSizes.rowBytes(schema);
     }
 
-    /** Gives everything from the horizon on, in pieces that each last only until the next. It is the same each time. */
+    /** Gives everything from the horizon on, in pieces that each last only until the next. It is the same each time. If some
+     * columns have never been given, a last change with no rows keeps them. */
     public void encode(Consumer<Bytes> sink) {
         int rows = versions.ends()[versions.newest()] - garbage();
         // Release 0.1.0 counted the changes where this zero is.
@@ -290,6 +317,10 @@ public final class Table {
                 from += count;
             }
         });
+        int[] neverGiven = columnsNeverGiven().toArray();
+        if (neverGiven.length > 0) {
+            CHANGE.write(new TableChange(Long.MAX_VALUE, Bytes.EMPTY, new int[0], neverGiven), part);
+        }
         sink.accept(part.view());
     }
 
@@ -345,7 +376,8 @@ public final class Table {
     }
 
     private static Table withRoomFor(int rows, Schema schema, long horizon) {
-        return new Table(schema, new RowStore(schema, capacityFor(rows, schema)), Versions.empty(), horizon);
+        return new Table(
+                schema, new RowStore(schema, capacityFor(rows, schema)), Versions.empty(), horizon, new BitSet(0));
     }
 
     /** The most room for later rows that tables of this size make as they grow. */
@@ -359,20 +391,20 @@ public final class Table {
                 + rows / (rows * TableSizes.rowBytes(schema) > LARGE_BYTES ? LARGE_PER_SPARE : SMALL_PER_SPARE);
     }
 
-    Table with(long since, ColumnBatch batch, int[] positions, int count) {
+    Table with(long since, ColumnBatch batch, int[] positions, int count, KeptCells kept) {
         int before = versions.ends()[versions.newest()];
         Invariants.check(before == store.size(), "only the newest value of a table is changed");
         if (store.room() < count) {
             Table roomier = garbage() > before / 8
                     ? rebuilt(count)
-                    : new Table(schema, store.grownTo(capacityFor(before + count, schema)), versions, horizon);
-            return roomier.with(since, batch, positions, count);
+                    : new Table(schema, store.grownTo(capacityFor(before + count, schema)), versions, horizon, given);
+            return roomier.with(since, batch, positions, count, kept);
         }
-        int live =
-                rowCountAt(Long.MAX_VALUE) + store.append(batch, positions, count, versions.swept()[versions.newest()]);
+        int live = rowCountAt(Long.MAX_VALUE)
+                + store.append(batch, positions, count, kept, versions.swept()[versions.newest()]);
         return store.size() == before
                 ? this
-                : new Table(schema, store, versions.plus(since, store.size(), live), horizon);
+                : new Table(schema, store, versions.plus(since, store.size(), live), horizon, given);
     }
 
     /**
@@ -389,7 +421,8 @@ public final class Table {
         if (rows.length * TableSizes.rowBytes(schema) <= PACKED_AT_ONCE_BYTES) {
             next.pack(schema.types().size());
         }
-        return new Table(schema, next, versions.from(versionAt(horizon), swept -> placesIn(rows, swept)), horizon);
+        return new Table(
+                schema, next, versions.from(versionAt(horizon), swept -> placesIn(rows, swept)), horizon, given);
     }
 
     private static BitSet placesIn(int[] rows, BitSet some) {
@@ -409,7 +442,7 @@ public final class Table {
      */
     public Table packedFurther() {
         store.pack(1 + schema.types().size() / PACKING_STEPS);
-        return new Table(schema, store, versions, horizon);
+        return new Table(schema, store, versions, horizon, given);
     }
 
     /** All that it holds, each block with the instant since which it is in force. */

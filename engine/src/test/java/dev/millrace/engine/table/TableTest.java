@@ -93,7 +93,7 @@ class TableTest {
     @Test
     void theRowsThatAReplacementDeletesTakeNoMoreRoomAlsoOnceSaved() {
         Table large = Table.empty(SCHEMA).with(TableChange.of(0, rows(0, 300_000, 0, false)));
-        Table replaced = large.withRowsOf(Table.empty(SCHEMA).with(TableChange.of(0, rows(7, 8, 1, false))), 10);
+        Table replaced = large.withRowsOf(Table.empty(SCHEMA).with(TableChange.of(0, rows(7, 8, 1, false))), 10, true);
 
         assertThat(replaced.retainedBytes()).isLessThan(large.retainedBytes() * 101 / 100);
         assertThat(readBack(replaced).retainedBytes())
@@ -137,7 +137,7 @@ class TableTest {
                 }
             }
             TableChange change = TableChange.of(time, rows(from, to, value, kind == 0));
-            table = kind > 1 ? table.withRowsOf(Table.empty(SCHEMA).with(change), time) : table.with(change);
+            table = kind > 1 ? table.withRowsOf(Table.empty(SCHEMA).with(change), time, true) : table.with(change);
             table = switch (random.nextInt(4)) {
                 case 0 -> table.forgettingBefore(time - random.nextInt(5), true);
                 case 1 -> readBack(table);

@@ -14,6 +14,9 @@ final class ChunkFormat {
     static final int HAS_NULLS = 0b1000;
     static final int SCALE_SHIFT = 4;
 
+    /** The base of a column with no values that its writer left out. It is none that a careless writer would give. */
+    static final long LEFT_OUT = 0x1EF7;
+
     private ChunkFormat() {}
 
     /** Reads the start of a chunk's header. */

@@ -29,6 +29,9 @@ final class ColumnWriter {
     /** How many rows are settled, as a value or as NULL. */
     private int rowCount;
 
+    /** Whether its NULLs say nothing about the column. */
+    boolean isLeftOut;
+
     private @Nullable BitSet nulls;
     private final @Nullable TextDictionary dictionary;
 
@@ -180,7 +183,11 @@ final class ColumnWriter {
             dictionary.flush(out);
         }
         boolean asDigits = type == ColumnType.DOUBLE && scale != DecimalScale.RAW;
-        PackedLongs.write(asDigits ? digitScratch : values, valueCount, packScratch, out);
+        if (isLeftOut && valueCount == 0) {
+            PackedLongs.writeLeftOut(out);
+        } else {
+            PackedLongs.write(asDigits ? digitScratch : values, valueCount, packScratch, out);
+        }
         valueCount = 0;
         rowCount = 0;
     }

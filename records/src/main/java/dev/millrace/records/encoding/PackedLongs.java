@@ -93,6 +93,14 @@ final class PackedLongs {
         offset = bits.offset();
     }
 
+    static void writeLeftOut(ByteWriter out) {
+        out.putSigned(ChunkFormat.LEFT_OUT).putByte(0);
+    }
+
+    boolean isLeftOut() {
+        return count == 0 && base == ChunkFormat.LEFT_OUT;
+    }
+
     int count() {
         return count;
     }

@@ -49,6 +49,11 @@ public final class RowsWriter {
         columns[column].discard(chunkRows);
     }
 
+    /** The rows' source does not have this column at all. They read as NULL there, and a table keeps the values that it has. */
+    public void leaveOut(int column) {
+        columns[column].isLeftOut = true;
+    }
+
     public void endRow() {
         if (++chunkRows == ColumnBatch.MAX_ROWS) {
             flushChunk();

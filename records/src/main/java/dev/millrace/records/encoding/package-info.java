@@ -13,6 +13,7 @@
  * </pre>
  *
  * <p>Every type is reduced to packed integers: text to dictionary codes, and a double to its decimal digits or, failing
- * that, its raw bits.
+ * that, its raw bits. A column of only NULLs has the base 0, or 0x1EF7 if its writer left it out, as a CSV header may. A table keeps the
+ * values of a column that is left out, or that comes after a chunk's last.
  */
 package dev.millrace.records.encoding;

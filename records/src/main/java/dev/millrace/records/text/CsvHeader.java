@@ -5,6 +5,7 @@ import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.Schema;
+import dev.millrace.records.encoding.RowsWriter;
 import dev.millrace.records.wire.Bytes;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -171,6 +172,18 @@ record CsvHeader(int line, int lastLine, int end, char separator, boolean padded
     /** A reader for the records. It leaves counting their fields to its caller. */
     CsvReader.CsvReaderBuilder reader() {
         return reader(separator, padded);
+    }
+
+    /** Those of the declared columns that have no field. */
+    IntStream leftOutOf(Schema table) {
+        return table.declaredPlaces().filter(place -> Arrays.stream(columns).noneMatch(column -> column == place));
+    }
+
+    /** Only a table has values to keep. */
+    void markLeftOut(Schema schema, RowsWriter rows) {
+        if (schema.isTable()) {
+            leftOutOf(schema).forEach(rows::leaveOut);
+        }
     }
 
     /** Whether two fields make up this column. Two of one name are a mistake. */

@@ -4,7 +4,6 @@ import dev.millrace.records.MillraceException;
 import dev.millrace.records.Schema;
 import dev.millrace.records.wire.Bytes;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -42,8 +41,6 @@ public record CsvLayout(int headerBytes, char separator, boolean padded, char li
      */
     public static boolean namesEveryColumn(Schema table, Dialect dialect, Bytes opening) {
         CsvHeader header = CsvHeader.find(table, dialect, TextBody.withoutMark(opening));
-        return header != null
-                && table.declaredPlaces()
-                        .allMatch(place -> Arrays.stream(header.columns()).anyMatch(column -> column == place));
+        return header != null && header.leftOutOf(table).findAny().isEmpty();
     }
 }

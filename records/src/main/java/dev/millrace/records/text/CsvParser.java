@@ -101,6 +101,7 @@ final class CsvParser extends AbstractBaseCsvCallbackHandler<Boolean> {
         List<ColumnType> typeList = schema.types();
         types = typeList.toArray(new ColumnType[0]);
         rows = new RowsWriter(typeList);
+        header.markLeftOut(schema, rows);
         nullMarks = new NullMarks(dialect, dialect);
         ColumnFinder finder = new ColumnFinder(schema, dialect);
         for (int field = 0; field < columns.length; field++) {

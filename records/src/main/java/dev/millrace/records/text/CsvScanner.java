@@ -37,6 +37,7 @@ final class CsvScanner extends RegularScanner {
         super(schema, records, dialect);
         seeksPoint = dialect.ofPart() != null;
         lookalike = HeaderLookalike.of(schema, header, dialect);
+        header.markLeftOut(schema, rows);
         columns = header.columns();
         separator = header.separator();
         ignoresUnknownFields = schema.ignoresUnknownFields();

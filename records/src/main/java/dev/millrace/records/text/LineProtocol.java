@@ -9,6 +9,7 @@ import dev.millrace.records.Name;
 import dev.millrace.records.RefusedLines;
 import dev.millrace.records.Schema;
 import dev.millrace.records.encoding.Utf8;
+import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -16,8 +17,10 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -132,20 +135,40 @@ public final class LineProtocol {
         return reader.finish();
     }
 
-    /** The rejected rows for those of a stream's lines that the log refused. */
+    /** A body of those refused lines that the log will take once they are by themselves, if there are any. */
+    public static Optional<Delivery> additionsOf(Delivery delivery, Taken part, List<RefusedLines> refused) {
+        ByteWriter body = new ByteWriter();
+        refused.stream()
+                .filter(lines -> lines.cause() == RefusedLines.Cause.ADDS_FIELDS)
+                .flatMapToInt(lines -> IntStream.range(lines.from(), lines.to()))
+                .forEach(index -> body.putRaw(lineOf(delivery, part, index)).putByte('\n'));
+        return body.size() == 0
+                ? Optional.empty()
+                : Optional.of(new Delivery(
+                        body.view(), delivery.precision(), delivery.source(), delivery.id(), delivery.isNumbered()));
+    }
+
+    private static Bytes lineOf(Delivery delivery, Taken part, int index) {
+        int start = part.spans()[2 * index];
+        return new Bytes(delivery.body().array(), start, part.spans()[2 * index + 1] - start);
+    }
+
+    /** The rejected rows for the others of a stream's lines that the log refused. */
     public static List<Rejected> rejectionsOf(Delivery delivery, Taken part, List<RefusedLines> refused) {
         PointFingerprints fingerprints = new PointFingerprints(new LineScanner(delivery.body()), delivery);
         List<RejectedPile> pieces = new ArrayList<>();
         long bytes = REFUSED_PIECE_BYTES;
         for (RefusedLines lines : refused) {
+            if (lines.cause() == RefusedLines.Cause.ADDS_FIELDS) {
+                continue;
+            }
             for (int index = lines.from(); index < lines.to(); index++) {
                 if (bytes >= REFUSED_PIECE_BYTES) {
                     pieces.add(newRejectedPile(delivery, fingerprints));
                     bytes = 0;
                 }
-                int start = part.spans()[2 * index];
-                Bytes point = new Bytes(delivery.body().array(), start, part.spans()[2 * index + 1] - start);
-                bytes += pieces.get(pieces.size() - 1).add(point, lines.cause().reason());
+                bytes += pieces.get(pieces.size() - 1)
+                        .add(lineOf(delivery, part, index), lines.cause().reason());
             }
         }
         return pieces.stream().map(RejectedPile::finish).toList();

@@ -4,6 +4,10 @@ import dev.millrace.records.Condition;
 import dev.millrace.records.Condition.SeriesPoints;
 import dev.millrace.records.Schema;
 import dev.millrace.records.wire.ByteWriter;
+import dev.millrace.records.wire.Bytes;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /** Gathers one stream's rows from a body of line protocol, with what the log needs to judge each of their lines. */
@@ -22,6 +26,8 @@ final class PointPile {
     private final ByteWriter places = new ByteWriter();
     private final IntStream.Builder joined = IntStream.builder();
     private final IntStream.Builder spans = IntStream.builder();
+    private final ByteWriter fields = new ByteWriter();
+    private final Map<BitSet, Integer> numbersOfFields = new HashMap<>();
     private long series;
     private long stamp;
 
@@ -58,12 +64,24 @@ final class PointPile {
         if (stamp == SeriesPoints.UNSTAMPED) {
             places.putLong(series);
         }
+        noteFields(writer.fieldColumns());
+    }
+
+    private void noteFields(BitSet columns) {
+        Integer known = numbersOfFields.get(columns);
+        if (known != null) {
+            fields.putUnsigned(known);
+        } else {
+            fields.putUnsigned(numbersOfFields.size()).putBytes(Bytes.of(columns.toByteArray()));
+            numbersOfFields.put((BitSet) columns.clone(), numbersOfFields.size());
+        }
     }
 
     /** Of the line that was last noted. */
     void noteIn(SplitPoints splits) {
         if (line.stamp.isEmpty()) {
-            splits.noteUnstamped(line.measurement.start, series, writer.fieldColumns());
+            splits.noteUnstamped(line.measurement.start, series, (BitSet)
+                    writer.fieldColumns().clone());
         } else {
             splits.noteStamped(line.measurement.start, SeriesPoints.pointOf(series, stamp));
         }
@@ -78,7 +96,7 @@ final class PointPile {
                 new SeriesPoints(
                         new Condition.Points(lines.view()),
                         asWritten.size() > 0 ? new Condition.Points(asWritten.view()) : null,
-                        places.view(),
+                        places.putRaw(fields.view()).view(),
                         joined.build().toArray(),
                         /* checksUnstamped= */ false),
                 spans.build().toArray());

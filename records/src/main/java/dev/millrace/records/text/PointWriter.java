@@ -41,6 +41,7 @@ final class PointWriter {
 
     private final long[] numbers;
     private final KeyHashes keys;
+    private final BitSet lineFields = new BitSet();
     private long stamp;
     private char[] digits = new char[32];
 
@@ -68,6 +69,7 @@ final class PointWriter {
 
     /** Begins a row with the line that the scanner has just read, or throws {@link MillraceException} and adds none of it. */
     void begin(Precision precision, long nowMs) {
+        lineFields.clear();
         try {
             for (int index = 0; index < line.pairCount(); index++) {
                 put(index, line.pair(index));
@@ -96,9 +98,11 @@ final class PointWriter {
                         + " another value. Tell different points apart by a tag";
             }
         }
+        lineFields.clear();
         for (int index = 0; index < line.pairCount(); index++) {
             Pair pair = line.pair(index);
             int column = columnOf(index, pair.key);
+            noteField(column, pair);
             if (column != ColumnFinder.NONE && !rows.has(column)) {
                 putValue(column, pair);
             }
@@ -123,17 +127,17 @@ final class PointWriter {
         return keys.of(texts, numbers);
     }
 
-    /** The columns for which the line has fields, apart from a table's key. */
+    /** The columns for which the line that was last taken has fields, apart from a table's key. The set lasts until the next line. */
     BitSet fieldColumns() {
-        BitSet columns = new BitSet();
-        for (int index = 0; index < line.pairCount(); index++) {
-            int column = columnOf(index, line.pair(index).key);
-            if (column != ColumnFinder.NONE && line.pair(index).kind != Kind.TAG) {
-                columns.set(column);
-            }
+        return lineFields;
+    }
+
+    private void noteField(int column, Pair pair) {
+        if (column != ColumnFinder.NONE
+                && pair.kind != Kind.TAG
+                && !schema.key().contains(column)) {
+            lineFields.set(column);
         }
-        schema.key().forEach(columns::clear);
-        return columns;
     }
 
     EncodedRows finish() {
@@ -151,6 +155,7 @@ final class PointWriter {
 
     private void put(int place, Pair pair) {
         int column = columnOf(place, pair.key);
+        noteField(column, pair);
         try {
             if (column != ColumnFinder.NONE) {
                 putValue(column, pair);

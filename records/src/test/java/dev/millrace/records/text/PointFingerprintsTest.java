@@ -8,7 +8,9 @@ import dev.millrace.records.Name;
 import dev.millrace.records.Schema;
 import dev.millrace.records.text.LineProtocol.Rejected;
 import dev.millrace.records.text.LineProtocol.Sorted;
+import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.Bytes;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
@@ -87,8 +89,11 @@ class PointFingerprintsTest {
                 .isNotIn(placesOf("m,a=2,b=1 id=1 @"), placesOf("m,a=1 id=1 @"), placesOf("m,a=1,b=2 id=1 1801384201"));
     }
 
-    private Bytes placesOf(String body) {
-        return sort(body, "s", LENIENT).rows().get(M).condition().places();
+    /** The series and the stamp of its one line. */
+    private List<Long> placesOf(String body) {
+        ByteReader places = new ByteReader(
+                sort(body, "s", LENIENT).rows().get(M).condition().places());
+        return List.of(places.getLong(), places.getSigned());
     }
 
     @Test

@@ -153,7 +153,19 @@ final class LineWrite {
         return sendPart(stream, claim.on(part.rows().bytes()), part.condition())
                 .thenCompose(ack -> ack.refused() == null
                         ? CompletableFuture.completedFuture(null)
-                        : sendRefused(stream, part, ack.refused()));
+                        : sendRefused(stream, part, ack.refused())
+                                .thenComposeAsync(
+                                        saved -> sendAdditions(part, Objects.requireNonNull(ack.refused())), thread));
+    }
+
+    /** Each round has fewer lines, since these were refused for others that it lacks. */
+    private CompletableFuture<Void> sendAdditions(Taken part, List<RefusedLines> refused) {
+        return LineProtocol.additionsOf(delivery, part, refused)
+                .map(rest -> new LineWrite(node, rest, thread).run().thenAccept(written -> {
+                    rejectedRows.addAndGet(written.rejectedRows());
+                    lateRows.addAndGet(written.lateRows());
+                }))
+                .orElse(CompletableFuture.completedFuture(null));
     }
 
     private CompletableFuture<Void> sendRefused(Name stream, Taken part, List<RefusedLines> refused) {

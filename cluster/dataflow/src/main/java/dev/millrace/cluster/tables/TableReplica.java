@@ -180,7 +180,7 @@ final class TableReplica {
 
     /** With the rows that it has yet to apply, as far as this node has their ticks. */
     long loggedBytes() {
-        TableStep rest = new TableStep(stream.id());
+        TableStep rest = new TableStep(stream.id(), view);
         recentTicks().forEach(rest::add);
         return table.retainedBytes() + rest.rowCount() * rowBytes();
     }
@@ -355,7 +355,7 @@ final class TableReplica {
     }
 
     private void follow(List<Tick> ticks) {
-        TableStep step = new TableStep(stream.id());
+        TableStep step = new TableStep(stream.id(), view);
         for (Tick tick : ticks) {
             // History may run ahead of the view, which then does not know the holders of its batches.
             if (step.rowCount() >= Math.min(ROWS_IN_STEP, BYTES_IN_STEP / rowBytes())

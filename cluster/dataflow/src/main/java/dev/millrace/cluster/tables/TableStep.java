@@ -4,13 +4,17 @@ import dev.millrace.cluster.coverage.BatchRef;
 import dev.millrace.cluster.fold.LoadedBatch;
 import dev.millrace.cluster.log.batches.BatchSource;
 import dev.millrace.cluster.view.Change;
+import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Tick;
 import dev.millrace.cluster.view.TickBatch;
+import dev.millrace.engine.table.Merging;
 import dev.millrace.engine.table.Table;
 import dev.millrace.engine.table.TableChange;
+import dev.millrace.engine.time.rules.Level10;
 import dev.millrace.records.encoding.RowsReader;
 import dev.millrace.records.wire.Bytes;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -19,6 +23,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** What some consecutive ticks do to one table. */
@@ -34,7 +39,8 @@ final class TableStep {
     private record Entry(
             TableChange change,
             @Nullable BatchRef batch,
-            @Nullable Table staged) {}
+            @Nullable Table staged,
+            Merging merging) {}
 
     /** Ticks that are fetched together, and where they end. */
     private record Wave(List<Entry> entries, Position through) {}
@@ -43,13 +49,15 @@ final class TableStep {
     record Loaded(List<UnaryOperator<Table>> changes, long bytes, Position through) {}
 
     private final int tableId;
+    private final ClusterView view;
     private final List<Wave> waves = new ArrayList<>();
     private final Map<Integer, Table> stagedById = new HashMap<>();
     private List<Entry> entries = new ArrayList<>();
     private Position through = new Position(0, 0);
     private long rowCount;
 
-    TableStep(int tableId) {
+    TableStep(int tableId, ClusterView view) {
+        this.view = view;
         this.tableId = tableId;
     }
 
@@ -74,17 +82,26 @@ final class TableStep {
                 entries.add(new Entry(
                         new TableChange(tick.time(), Bytes.EMPTY, batch.skipped(), NONE),
                         new BatchRef(tick.index(), position, tick.acceptedAt(), batch),
-                        null));
+                        null,
+                        new Merging(keepsLeftOutAt(tick.time()), continuedRowsOf(batch, tick))));
                 rowCount += batch.rowCount();
             }
         }
         for (Change change : tick.changes()) {
             if (change instanceof Change.RowsWritten written && written.tableId() == tableId) {
-                entries.add(new Entry(new TableChange(tick.time(), written.rows(), NONE, written.kept()), null, null));
+                entries.add(new Entry(
+                        new TableChange(tick.time(), written.rows(), NONE, written.kept()), null, null, Merging.NONE));
                 rowCount += RowsReader.countRows(written.rows());
             } else if (change instanceof Change.RowsReplaced replaced && replaced.tableId() == tableId) {
                 Table staged = stagedById.get(replaced.stagedId());
-                entries.add(new Entry(TableChange.of(tick.time(), Bytes.EMPTY), null, staged));
+                boolean keeps = staged != null
+                        && keepsLeftOutAt(
+                                view.catalog().stream(replaced.stagedId()).createdAt());
+                entries.add(new Entry(
+                        TableChange.of(tick.time(), Bytes.EMPTY),
+                        null,
+                        staged,
+                        keeps ? Merging.LEFT_OUT : Merging.NONE));
                 rowCount += staged == null ? replaced.mostRows() : staged.rowCountAt(Long.MAX_VALUE);
             }
         }
@@ -93,6 +110,22 @@ final class TableStep {
             waves.add(new Wave(entries, through));
             entries = new ArrayList<>();
         }
+    }
+
+    private boolean keepsLeftOutAt(long time) {
+        return time > view.rulesChangedAt(Level10.TABLES_KEEP_COLUMNS_THAT_ARE_LEFT_OUT);
+    }
+
+    private static int[] continuedRowsOf(TickBatch batch, Tick tick) {
+        return tick.changes().stream()
+                .flatMapToLong(change ->
+                        change instanceof Change.PointsContinued points && points.tableId() == batch.streamId()
+                                ? Arrays.stream(points.offsets())
+                                : LongStream.empty())
+                .map(offset -> offset - batch.firstOffset())
+                .filter(row -> row >= 0 && row < batch.rowCount())
+                .mapToInt(Math::toIntExact)
+                .toArray();
     }
 
     boolean isEmpty() {
@@ -127,9 +160,11 @@ final class TableStep {
                     for (int at = 0; at < changes.size(); at++) {
                         TableChange change = changes.get(at);
                         Table staged = wave.entries().get(at).staged();
+                        Merging merging = wave.entries().get(at).merging();
                         before.changes()
-                                .add(table ->
-                                        staged == null ? table.with(change) : table.withRowsOf(staged, change.since()));
+                                .add(table -> staged == null
+                                        ? table.with(change, merging)
+                                        : table.withRowsOf(staged, change.since(), merging.keepsLeftOut()));
                     }
                     long bytes = changes.stream()
                             .mapToLong(change -> change.rows().length())

@@ -126,7 +126,8 @@ public sealed interface Change
                 Change.BranchesMoved,
                 Change.AlarmsShelved,
                 Change.RobbedChanged,
-                Change.RowsReplaced {
+                Change.RowsReplaced,
+                Change.PointsContinued {
     /** Up to the tick with this time, the log is judged by the edition before. In a new cluster that is the first tick. */
     interface NewRules {
         Edition edition();
@@ -212,6 +213,9 @@ public sealed interface Change
      * @param mostRows how many records that one has taken
      */
     record RowsReplaced(int tableId, int stagedId, long mostRows) implements Change {}
+
+    /** These rows of this tick's batches only add fields to points that the table has. Only from level 10. */
+    record PointsContinued(int tableId, long[] offsets) implements Change {}
 
     /** The stream has taken rows with these stamps, too far ahead to move its watermark. */
     record StampsUnbelieved(int streamId, List<MissedRows.Stretch> stamps) implements Change, OfStream {}

@@ -59,6 +59,7 @@ final class DefinitionPart implements ViewPart {
         changes.on(Change.LossAccepted.class, accepted -> catalog.giveUpDroppedTables());
         changes.ignore(Change.RowsWritten.class);
         changes.ignore(Change.RowsReplaced.class);
+        changes.ignore(Change.PointsContinued.class);
     }
 
     private void declareQueries(Cases<Change> changes) {

@@ -4,8 +4,10 @@ import dev.millrace.engine.time.Edition;
 
 /** The rules that came with release 0.7.0. */
 public enum Level10 implements NewRule {
+    POINTS_GAIN_FIELDS,
     REPLACEMENTS_HEED_EVERY_LOSS,
     SHARED_REPLAYS_ARE_HELD,
+    TABLES_KEEP_COLUMNS_THAT_ARE_LEFT_OUT,
     WITNESSED_LOSSES_REACH_THEIR_PROOF;
 
     @Override

@@ -17,14 +17,19 @@ import dev.millrace.records.MillraceException;
 import dev.millrace.records.ProducerNumber;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which of a durable batch's rows go into the log. Repeats, and requests whose condition fails, are left out. */
 public final class BatchJudge {
-    /** The batch as the tick will name it, and what its entry node is told. */
-    public record Verdict(TickBatch batch, Outcome outcome) {}
+    /**
+     * The batch as the tick will name it, and what its entry node is told.
+     *
+     * @param continued the offsets of the rows that add fields to earlier rows' points
+     */
+    public record Verdict(TickBatch batch, Outcome outcome, long[] continued) {}
 
     private final ClusterView view;
     private final Registry registry;
@@ -80,6 +85,7 @@ public final class BatchJudge {
         IntArrayList skipped = new IntArrayList();
         IntArrayList repeats = new IntArrayList();
         List<Outcome.RefusedIn> refused = new ArrayList<>();
+        LongArrayList continued = new LongArrayList();
         SeriesRule.Target target = SeriesRule.Target.of(view.catalog().stream(batch.streamId()), view);
         SeriesRule.Moment now = SeriesRule.Moment.at(time, view);
         int row = 0;
@@ -95,6 +101,9 @@ public final class BatchJudge {
             if (sifting != null) {
                 if (!sifting.refused().isEmpty()) {
                     refused.add(new Outcome.RefusedIn(i, sifting.refused()));
+                }
+                for (int place : sifting.continued().toIntArray()) {
+                    continued.add(firstOffset + counted + place);
                 }
                 IntList known = sifting.rows();
                 for (int pair = 0; pair < known.size(); pair += 2) {
@@ -138,7 +147,8 @@ public final class BatchJudge {
                         skipped.toIntArray(),
                         laneMask,
                         watermark),
-                outcomeOf(logged, repeats, refused));
+                outcomeOf(logged, repeats, refused),
+                continued.toLongArray());
     }
 
     private static Outcome outcomeOf(Outcome.Logged logged, IntList leftOut, List<Outcome.RefusedIn> refused) {

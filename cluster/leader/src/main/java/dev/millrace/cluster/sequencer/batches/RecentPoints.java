@@ -5,6 +5,7 @@ import dev.millrace.records.Limits;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -27,12 +28,18 @@ public final class RecentPoints {
     /** Ticks and not time, so that neither a long shutdown nor a wrong clock forgets anything. The fastest are 5 ms. */
     static final long KEPT_TICKS = Limits.REMEMBERED_POINTS_MS / 5;
 
+    /** In place of a last tick, for an entry that has the {@link FieldSets} of the block before it. There is none before level 10. */
+    private static final long OF_FIELDS = -1;
+
     public record SavedBlock(long lastTick, byte[] fingerprints) {}
 
     private final class Block {
         final ByteBuffer fingerprints = ByteBuffer.allocate(BLOCK_POINTS * pointBytes);
         final int[] previous = new int[BLOCK_POINTS];
         long lastTick;
+
+        @Nullable
+        FieldSets fields;
     }
 
     private final int pointBytes;
@@ -85,6 +92,23 @@ public final class RecentPoints {
         link(block, count++, low);
     }
 
+    /** For the point that was added last. */
+    void noteFields(BitSet columns) {
+        Block block = blocks.get(blocks.size() - 1);
+        if (block.fields == null) {
+            block.fields = new FieldSets(BLOCK_POINTS);
+        }
+        block.fields.put((count - 1) % BLOCK_POINTS, columns);
+    }
+
+    /** Null unless they were noted. Of a point that was added again, they are the later ones. */
+    @Nullable
+    BitSet fieldsOf(long high, long low) {
+        int place = placeOf(high, low);
+        FieldSets fields = place == ABSENT ? null : blocks.get(place / BLOCK_POINTS).fields;
+        return fields == null ? null : fields.get(place % BLOCK_POINTS);
+    }
+
     void limitTo(int points) {
         mostPoints = points;
         forgetBeyondLimit();
@@ -94,7 +118,11 @@ public final class RecentPoints {
     }
 
     long bytes() {
-        return (long) blocks.size() * BLOCK_POINTS * (pointBytes + Integer.BYTES) + (long) buckets.length * Long.BYTES;
+        return (long) blocks.size() * BLOCK_POINTS * (pointBytes + Integer.BYTES)
+                + (long) buckets.length * Long.BYTES
+                + blocks.stream()
+                        .mapToLong(block -> block.fields == null ? 0 : block.fields.bytes())
+                        .sum();
     }
 
     /** Reads what looking up points with these low halves will need, and returns something of it. In such loops, the cache misses overlap. */
@@ -139,13 +167,19 @@ public final class RecentPoints {
     }
 
     public List<SavedBlock> snapshot() {
-        return blocks.stream()
-                .map(block -> new SavedBlock(
-                        block.lastTick,
-                        block.fingerprints.hasRemaining()
-                                ? Arrays.copyOf(block.fingerprints.array(), block.fingerprints.position())
-                                : block.fingerprints.array()))
-                .toList();
+        List<SavedBlock> saved = new ArrayList<>();
+        for (Block block : blocks) {
+            boolean isFull = !block.fingerprints.hasRemaining();
+            saved.add(new SavedBlock(
+                    block.lastTick,
+                    isFull
+                            ? block.fingerprints.array()
+                            : Arrays.copyOf(block.fingerprints.array(), block.fingerprints.position())));
+            if (block.fields != null) {
+                saved.add(new SavedBlock(OF_FIELDS, block.fields.encoded()));
+            }
+        }
+        return saved;
     }
 
     public void restore(List<SavedBlock> saved) {
@@ -154,6 +188,10 @@ public final class RecentPoints {
         count = 0;
         byte[] note = new byte[pointBytes - Condition.Points.BYTES_EACH];
         for (SavedBlock block : saved) {
+            if (block.lastTick() == OF_FIELDS) {
+                blocks.get(blocks.size() - 1).fields = FieldSets.decode(block.fingerprints(), BLOCK_POINTS);
+                continue;
+            }
             ByteBuffer fingerprints = ByteBuffer.wrap(block.fingerprints());
             while (fingerprints.hasRemaining()) {
                 long high = fingerprints.getLong();

@@ -7,7 +7,10 @@ import dev.millrace.cluster.view.Outcome;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.rules.Level9;
+import dev.millrace.records.RefusedLines;
 import dev.millrace.records.text.RejectedRows;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -16,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Tells of the rows that a stream lacks because they were rejected, whoever rejected them. Their writer sends the good rows that came with them
  * just afterwards, so the stretch that is told reaches a little ahead. The stream's windows get a weak mark wherever it takes rows in that stretch.
+ *
+ * <p>A point whose fields came in several bodies is told of in the same way. All its values count, but a stream has it as several rows with NULLs,
+ * which may change a count, break a countdown or hide a comparison of two fields. A table joins those rows, and so lacks nothing.
  */
 public final class RejectionRule {
     private static final long SECOND_MS = 1_000;
@@ -35,6 +41,8 @@ public final class RejectionRule {
     /** Those and the others whose windows it marks. */
     private final Set<Integer> marked = new TreeSet<>();
 
+    private final List<Change> continued = new ArrayList<>();
+
     public RejectionRule(ClusterView view, Watermarks watermarks, Consumer<Change> make) {
         this.view = view;
         this.watermarks = watermarks;
@@ -47,8 +55,12 @@ public final class RejectionRule {
             return;
         }
         int streamId = verdict.batch().streamId();
-        if (verdict.outcome() instanceof Outcome.Screened) {
+        boolean isTable = view.catalog().stream(streamId).schema().isTable();
+        if (hasRejections(verdict.outcome()) || (verdict.continued().length > 0 && !isTable)) {
             rejecting.add(streamId);
+        }
+        if (verdict.continued().length > 0 && isTable) {
+            continued.add(new Change.PointsContinued(streamId, verdict.continued()));
         }
         if (verdict.batch().rowCount() > 0) {
             if (time <= view.sourceLosses().lastRejectionOf(streamId).to()) {
@@ -67,8 +79,17 @@ public final class RejectionRule {
         rejecting.forEach(streamId -> tell(streamId, acceptedAt));
         marked.addAll(rejecting);
         marked.forEach(streamId -> mark(view.catalog().stream(streamId), acceptedAt));
+        continued.forEach(make);
+        continued.clear();
         rejecting.clear();
         marked.clear();
+    }
+
+    private static boolean hasRejections(Outcome outcome) {
+        return outcome instanceof Outcome.Screened screened
+                && screened.refused().stream()
+                        .flatMap(request -> request.lines().stream())
+                        .anyMatch(lines -> lines.cause() != RefusedLines.Cause.ADDS_FIELDS);
     }
 
     private boolean tellsOfRejectedRows() {

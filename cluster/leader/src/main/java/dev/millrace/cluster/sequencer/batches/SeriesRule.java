@@ -3,6 +3,7 @@ package dev.millrace.cluster.sequencer.batches;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.StreamInfo;
+import dev.millrace.engine.time.rules.Level10;
 import dev.millrace.engine.time.rules.Level7;
 import dev.millrace.engine.time.rules.Level8;
 import dev.millrace.engine.time.rules.Level9;
@@ -17,13 +18,19 @@ import dev.millrace.records.wire.Bytes;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a stream take one row for each series and stamp of line protocol. A row is taken only if it is certainly the first. Otherwise
- * each of its lines is either known as a repeat or refused.
+ * each of its lines is either known as a repeat or refused. The exception is a row that has only fields which its point has not had, as
+ * when a collector cuts its batch in the middle of a point.
  *
  * <p>The newest points are known one by one, and each that leaves them goes to {@link ForgottenPoints}. So no point is ever wholly
  * forgotten, and the limits only decide how many stamps are in doubt.
@@ -48,11 +55,17 @@ public final class SeriesRule {
      *
      * @param checksUnstamped whether an earlier release may have a repeated line with no stamp refused
      * @param uncheckedFromNanos with {@code uncheckedToNanos}, the stamps of the points that it may have taken without this rule
+     * @param gainsFields whether a point's later fields are taken
      */
     record Target(
-            int streamId, boolean isTable, boolean checksUnstamped, long uncheckedFromNanos, long uncheckedToNanos) {
+            int streamId,
+            boolean isTable,
+            boolean checksUnstamped,
+            long uncheckedFromNanos,
+            long uncheckedToNanos,
+            boolean gainsFields) {
         Target(int streamId, boolean isTable, boolean checksUnstamped) {
-            this(streamId, isTable, checksUnstamped, 0, 0);
+            this(streamId, isTable, checksUnstamped, 0, 0, false);
         }
 
         static Target of(StreamInfo stream, ClusterView view) {
@@ -64,6 +77,7 @@ public final class SeriesRule {
             boolean isTable = stream.schema().isTable();
             boolean checksUnstamped = !countsEveryUnstampedLine(view)
                     && (view.follows(Level8.OLDER_STREAMS_CHECK_THEIR_POINTS) || stream.createdAt() >= ruleBeganAt);
+            boolean gainsFields = view.follows(Level10.POINTS_GAIN_FIELDS);
             // Until then, collectors may be sending what they kept while all nodes were stopped for that upgrade.
             return view.follows(Level8.OLDER_STREAMS_CHECK_THEIR_POINTS)
                             && time - ruleBeganAt > Limits.REMEMBERED_POINTS_MS
@@ -72,8 +86,9 @@ public final class SeriesRule {
                             isTable,
                             checksUnstamped,
                             earliestUnchecked(stream, ruleBeganAt, view),
-                            TimeUnit.MILLISECONDS.toNanos(ruleBeganAt))
-                    : new Target(stream.id(), isTable, checksUnstamped);
+                            TimeUnit.MILLISECONDS.toNanos(ruleBeganAt),
+                            gainsFields)
+                    : new Target(stream.id(), isTable, checksUnstamped, 0, 0, gainsFields);
         }
 
         /** It may have been loaded with history too. Before the ninth edition, only its live points were allowed for. */
@@ -251,7 +266,12 @@ public final class SeriesRule {
         private long[] contents = {};
 
         private final long[] stamps;
+
+        /** The columns that each line has fields for. Empty if they count for nothing, or an earlier release read the body. */
+        private final BitSet[] fields;
+
         private final Sifting sifting = new Sifting();
+        private int takenRows;
 
         /** They are noted last, since two equal lines of one body are no retry of each other. */
         private final LongList newUnstamped = new LongArrayList();
@@ -276,6 +296,15 @@ public final class SeriesRule {
                     series[line] = places.getLong();
                 }
             }
+            fields = new BitSet[target.gainsFields() && places.remaining() > 0 ? series.length : 0];
+            List<BitSet> sets = new ArrayList<>();
+            for (int line = 0; line < fields.length; line++) {
+                int number = (int) places.getUnsigned();
+                if (number == sets.size()) {
+                    sets.add(BitSet.valueOf(places.getBytes().asBuffer()));
+                }
+                fields[line] = sets.get(number);
+            }
         }
 
         Sifting sift() {
@@ -288,7 +317,9 @@ public final class SeriesRule {
                 for (; nextJoined < joined.length && joined[nextJoined] == end; nextJoined++) {
                     end++;
                 }
-                if (!take(first, end)) {
+                if (take(first, end)) {
+                    takenRows++;
+                } else {
                     sifting.leaveOut(row);
                 }
                 first = end;
@@ -317,6 +348,10 @@ public final class SeriesRule {
         private boolean take(int first, int end) {
             boolean isStamped = stamps[first] != SeriesPoints.UNSTAMPED;
             ByteBuffer earlier = isStamped ? recent.noteOf(stamps[first], pointOf(first)) : null;
+            BitSet had = earlier == null || fields.length == 0 ? null : recent.fieldsOf(stamps[first], pointOf(first));
+            if (earlier != null && had != null) {
+                return takeMore(first, end, earlier.getLong(0), had);
+            }
             boolean isTaken = earlier != null;
             for (int line = first; line < end && !isTaken; line++) {
                 isTaken = isAmongOthers(line);
@@ -331,7 +366,7 @@ public final class SeriesRule {
                 return false;
             }
             if (isStamped) {
-                noteStamped(first);
+                noteStamped(first, end);
             } else if (isTable) {
                 barOlder(streamId, series[first], now);
             }
@@ -342,6 +377,49 @@ public final class SeriesRule {
                 }
             }
             return true;
+        }
+
+        /**
+         * For a row whose point is known. It goes in whole or not at all, so if only some of its lines are new, those must come again.
+         *
+         * @param firstLine half of the fingerprint of the point's first line
+         */
+        private boolean takeMore(int first, int end, long firstLine, BitSet had) {
+            boolean isSuperseded = isTable && doubtOfStamped(first) != null;
+            IntPredicate isRepeat = line -> lowOf(fingerprints, line) == firstLine || isAmongOthers(line);
+            IntPredicate isNew = line -> !isSuperseded && !fields[line].intersects(had);
+            BitSet added = fieldsOf(first, end);
+            if (added.isEmpty() || !IntStream.range(first, end).allMatch(isNew)) {
+                IntStream.range(first, end)
+                        .filter(line -> !isRepeat.test(line) && !fields[line].isEmpty())
+                        .forEach(line -> sifting.refuse(
+                                line,
+                                isNew.test(line) ? Cause.ADDS_FIELDS : isSuperseded ? Cause.SUPERSEDED : Cause.TAKEN));
+                return false;
+            }
+            BitSet all = (BitSet) had.clone();
+            all.or(added);
+            remember(first, firstLine);
+            recent.noteFields(all);
+            for (int line = first; line < end; line++) {
+                otherLines.add(highOf(fingerprints, line), lowOf(fingerprints, line), now.tickIndex());
+            }
+            sifting.continued().add(takenRows);
+            return true;
+        }
+
+        private BitSet fieldsOf(int first, int end) {
+            if (end == first + 1) {
+                return fields[first];
+            }
+            BitSet all = new BitSet();
+            Arrays.stream(fields, first, end).forEach(all::or);
+            return all;
+        }
+
+        private void remember(int line, long firstLine) {
+            note.clear().putLong(firstLine).putInt(streamId);
+            recent.addNew(stamps[line], pointOf(line), note.array(), now.tickIndex());
         }
 
         private @Nullable Cause doubtOfStamped(int line) {
@@ -364,10 +442,12 @@ public final class SeriesRule {
             return newUnstamped.size() + end - first > unstamped.room() ? Cause.TOO_MANY_UNSTAMPED : null;
         }
 
-        private void noteStamped(int line) {
+        private void noteStamped(int line, int end) {
             long stamp = stamps[line];
-            note.clear().putLong(lowOf(fingerprints, line)).putInt(streamId);
-            recent.addNew(stamp, pointOf(line), note.array(), now.tickIndex());
+            remember(line, lowOf(fingerprints, line));
+            if (fields.length > 0) {
+                recent.noteFields(fieldsOf(line, end));
+            }
             if (isTable) {
                 long from = stamp > now.nanos() + FAR_AHEAD_NANOS ? stamp - FAR_AHEAD_NANOS : Long.MIN_VALUE;
                 forgotten.add(streamId, series[line], from, stamp - 1, now);

@@ -12,14 +12,15 @@ import java.util.List;
  * What is left out of one request of points. The rest must be taken, since they have been noted.
  *
  * @param rows pairs of a first row and an end
+ * @param continued those that add fields to an earlier row's point, numbered among the rows that are taken
  */
-record Sifting(IntList rows, List<RefusedLines> refused) {
+record Sifting(IntList rows, List<RefusedLines> refused, IntList continued) {
     Sifting() {
-        this(new IntArrayList(), new ArrayList<>());
+        this(new IntArrayList(), new ArrayList<>(), new IntArrayList());
     }
 
     static Sifting ofAll(int rowCount) {
-        return new Sifting(IntList.of(0, rowCount), List.of());
+        return new Sifting(IntList.of(0, rowCount), List.of(), IntList.of());
     }
 
     /** A row that is left out must not count towards believing its stamp. */

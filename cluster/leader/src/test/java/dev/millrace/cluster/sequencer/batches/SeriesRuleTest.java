@@ -73,6 +73,39 @@ class SeriesRuleTest {
     }
 
     @Test
+    void aPointGainsEachFieldOnceWhereverItsLinesAreCut() {
+        target = new SeriesRule.Target(3, false, false, 0, 0, true);
+        assertThat(send("m,k=1 a=1 10\nm,k=2 a=1 10")).isEqualTo(taken(2));
+        restart();
+        assertThat(send("m,k=1 b=2 10\nm,k=3 a=1 10")).isEqualTo(taken(2));
+        restart();
+        assertThat(send("m,k=1 b=2 10\nm,k=1 a=1 10")).as("a retry").isEqualTo(taken(0));
+        assertThat(send("m,k=1 a=1 10")).as("a retry of its first line").isEqualTo(taken(0));
+        assertThat(send("m,k=1 b=3 10")).isEqualTo(refused(0, 0, 1, Cause.TAKEN));
+        assertThat(send("m,k=1 a=1,c=3 10")).isEqualTo(refused(0, 0, 1, Cause.TAKEN));
+        assertThat(send("m,k=1 b=2 10\nm,k=1 c=3 10")).isEqualTo(refused(0, 1, 2, Cause.ADDS_FIELDS));
+        assertThat(send("m,k=1 c=3 10")).isEqualTo(taken(1));
+        forgetAll();
+        assertThat(send("m,k=2 b=2 10")).isEqualTo(refused(0, 0, 1, Cause.FORGOTTEN));
+    }
+
+    @Test
+    void aTablesPointGainsFieldsOnlyWhileItIsTheNewest() {
+        target = new SeriesRule.Target(3, true, false, 0, 0, true);
+        assertThat(send("m,k=1 a=1 10")).isEqualTo(taken(1));
+        assertThat(send("m,k=1 b=2 10")).isEqualTo(taken(1));
+        assertThat(send("m,k=1 a=5 11")).isEqualTo(taken(1));
+        assertThat(send("m,k=1 c=3 10")).isEqualTo(refused(0, 0, 1, Cause.SUPERSEDED));
+    }
+
+    @Test
+    void aPointFromBeforeItsFieldsWereNotedGainsNone() {
+        assertThat(send("m,k=1 a=1 10")).isEqualTo(taken(1));
+        target = new SeriesRule.Target(3, false, false, 0, 0, true);
+        assertThat(send("m,k=2 a=1 10\nm,k=1 a=2 10")).isEqualTo(refused(1, 1, 2, Cause.TAKEN));
+    }
+
+    @Test
     void aRetryThatIsCutAnewAfterTheLimitIsRefusedAndAWholeOneIsARepeat() {
         String body = "m,k=0 a=1 10\nm,k=0 a=1 11";
         send(body);
