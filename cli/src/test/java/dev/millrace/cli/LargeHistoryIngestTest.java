@@ -25,7 +25,7 @@ class LargeHistoryIngestTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aPartThatAnIncreaseHasNoRoomForIsSentInPieces(boolean isPiped, @TempDir Path dir)
+    void aPartThatAnIncreaseHasNoRoomForInOneStepIsTaken(boolean isPiped, @TempDir Path dir)
             throws IOException, InterruptedException {
         int port = FreePorts.inARow(2);
         String url = "--url=http://127.0.0.1:" + port;

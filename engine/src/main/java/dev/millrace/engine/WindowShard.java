@@ -163,8 +163,23 @@ public interface WindowShard {
     /**
      * Gives every window that ends after the previous call's time and at or before this one. All records accepted
      * before {@code time} have been merged, and no others. Stretches with no rows are skipped, not stepped through.
+     * Only records that {@link #closeBelow} has found no need for may be left out.
      */
     ResultBlock advanceTo(long time);
+
+    /**
+     * Begins the advance to this time on measured time, though only the records with stamps below the bound have all been merged. The
+     * windows that it closes wait for that advance, and are the same as if every record had been merged first.
+     *
+     * @return false if a watermark has to pass the bound by then, so that it must be called again with a higher one
+     */
+    boolean closeBelow(long time, long bound);
+
+    /**
+     * Takes in a partial of records that an earlier advance has left out. It has no late rows, and each of its queries is on measured time
+     * and has yet to end.
+     */
+    void mergeLeftOver(Bytes partial);
 
     /** Until the next change or merge, advancing to any time before this one would do nothing. */
     long nextWindowEnd();

@@ -31,10 +31,26 @@ record TestStream(int id, Schema schema) {
     }
 
     RegisteredQuery query(long queryId, long startsAt, int partitions, String select, Function<Name, Schema> sources) {
-        Statement statement = SqlCompiler.compile(
+        return registered(
+                queryId, startsAt, partitions, compile(select, sources).plan());
+    }
+
+    /** The layer of the query that reads the stream, such as the one that finds the steps of an INCREASE. */
+    RegisteredQuery lowestOf(long queryId, long startsAt, String select) {
+        Statement.CreateQuery query = compile(select, name -> schema);
+        while (query.derived() != null) {
+            query = query.derived().subqueries().get(0);
+        }
+        return registered(queryId, startsAt, 1, query.plan());
+    }
+
+    private static Statement.CreateQuery compile(String select, Function<Name, Schema> sources) {
+        return (Statement.CreateQuery) SqlCompiler.compile(
                         (select.startsWith("ON ") ? "CREATE ALARM q " : "CREATE QUERY q AS ") + select, sources)
                 .get(0);
-        QueryPlan plan = ((Statement.CreateQuery) statement).plan();
+    }
+
+    private RegisteredQuery registered(long queryId, long startsAt, int partitions, QueryPlan plan) {
         byte[] encoded = Codec.of(QueryPlan.class).encode(plan).toArray();
         return new RegisteredQuery(queryId, id, Lane.of(plan), Engine.partitionOf(plan, partitions), startsAt, encoded);
     }

@@ -56,6 +56,7 @@ import org.jspecify.annotations.Nullable;
 /** One shard's queries on the measured time of one stream. Times are the log's, unless they are watermarks or ends. */
 final class MeasuredStream {
     private static final int RUN = 64;
+    private static final long NO_BOUND = Long.MAX_VALUE;
 
     record Faults(long queryId, long count) {}
 
@@ -339,14 +340,24 @@ final class MeasuredStream {
             due.add(query);
         }
         if (!crowded.isEmpty() && mergedEpochEnd <= time) {
-            closeThrough(mergedEpochEnd);
+            closeThrough(mergedEpochEnd, NO_BOUND);
             stopCrowded();
         }
-        closeThrough(time);
+        closeThrough(time, NO_BOUND);
         for (MeasuredQuery query : due) {
             free(query);
             ended.accept(query.id);
         }
+    }
+
+    /** See {@link WindowShard#closeBelow}. */
+    boolean closeBelow(long time, long bound) {
+        for (MeasuredQuery query : ending) {
+            if (query.endsAt <= time) {
+                giveNothingAfter(query, course.at(query.endsAt, watermark));
+            }
+        }
+        return closeThrough(time, bound);
     }
 
     /** Advancing to any time before this one would do nothing. */
@@ -444,28 +455,34 @@ final class MeasuredStream {
 
     /** Comes before a mark. A checkpoint keeps only the gaps that began before the inner shard's time, which it lacks until its first advance. */
     private void startInner(long time) {
-        release(watermark, time);
+        release(watermark, time, NO_BOUND);
     }
 
-    private void closeThrough(long time) {
+    /** This and the next two stop short of the bound, and then give false. Another call goes on from there. */
+    private boolean closeThrough(long time, long bound) {
         while (marks.firstTime() < time) {
-            moveTo(marks.firstTime());
-            startInner(marks.firstTime());
+            if (!moveTo(marks.firstTime(), bound) || !release(watermark, marks.firstTime(), bound)) {
+                return false;
+            }
             marks.makeFirst(watermark);
         }
-        moveTo(time);
+        return moveTo(time, bound);
     }
 
-    private void moveTo(long time) {
-        if (!rule.followsData()) {
-            release(course.at(time, watermark), time);
+    private boolean moveTo(long time, long bound) {
+        if (!rule.followsData() && !release(course.at(time, watermark), time, bound)) {
+            return false;
         }
         while (!course.moves.isEmpty() && course.moves.firstKey() <= time) {
-            Map.Entry<Long, Long> move = course.moves.pollFirstEntry();
+            Map.Entry<Long, Long> move = course.moves.firstEntry();
             carryOutOrdersThrough(move.getKey() - 1);
-            release(move.getValue(), move.getKey());
+            if (!release(move.getValue(), move.getKey(), bound)) {
+                return false;
+            }
+            course.moves.pollFirstEntry();
         }
         carryOutOrdersThrough(time);
+        return true;
     }
 
     private void carryOutOrdersThrough(long time) {
@@ -475,7 +492,7 @@ final class MeasuredStream {
     }
 
     /** Takes the inner shard to a new watermark, pane by pane, so that it meets its limits at the same ones everywhere. */
-    private void release(long newWatermark, long time) {
+    private boolean release(long newWatermark, long time, long bound) {
         movedAt = time;
         for (Edition edition : awaited.isEmpty() ? List.<Edition>of() : List.copyOf(awaited)) {
             if (rules.appliesToClose(edition, time)) {
@@ -488,7 +505,7 @@ final class MeasuredStream {
             course.beginMove(newWatermark, time);
         }
         marks.tellOfMissed(watermark, newWatermark);
-        while (panes.firstEnd() <= newWatermark) {
+        while (panes.firstEnd() <= Math.min(newWatermark, bound)) {
             long end = panes.firstEnd();
             if (end > inner.closedThrough()) {
                 inner.merge(end, panes.takeFirst());
@@ -497,8 +514,12 @@ final class MeasuredStream {
             }
             advanceInner(Math.max(end, inner.closedThrough()), time);
         }
+        if (Math.max(watermark, newWatermark) > bound) {
+            return false;
+        }
         watermark = Math.max(watermark, newWatermark);
         advanceInner(watermark, time);
+        return true;
     }
 
     private void advanceInner(long innerTime, long time) {

@@ -32,6 +32,7 @@ import dev.millrace.engine.window.Room;
 import dev.millrace.engine.window.Shard;
 import dev.millrace.engine.window.ShardScope;
 import dev.millrace.engine.window.WindowLimits;
+import dev.millrace.records.Invariants;
 import dev.millrace.records.Watermark;
 import dev.millrace.records.wire.Appended;
 import dev.millrace.records.wire.ByteReader;
@@ -315,8 +316,43 @@ public final class TwoClockShard implements WindowShard {
             advanceMeasured(lane.epochStart(epochEnd - 1));
         }
         onArrival.merge(epochEnd, partial);
+        mergeTaken();
+    }
+
+    @Override
+    public void mergeLeftOver(Bytes partial) {
+        for (ByteReader in = new ByteReader(partial); in.remaining() > 0; ) {
+            PartialEntry entry = PartialEntry.read(in);
+            Invariants.check(!Twin.isTwin(entry.queryId()), "late rows are read in their own epoch");
+            takeOther(entry);
+        }
+        mergeTaken();
+    }
+
+    private void mergeTaken() {
         fed.forEach(MeasuredStream::mergeTaken);
         fed.clear();
+    }
+
+    @Override
+    public boolean closeBelow(long time, long bound) {
+        while (!orders.isEmpty() && orders.element().edge < time) {
+            long edge = orders.element().edge;
+            if (!closeStreamsBelow(edge, bound)) {
+                return false;
+            }
+            twins.closeThrough(edge);
+            carryOutOrdersThrough(edge);
+        }
+        return closeStreamsBelow(time, bound);
+    }
+
+    private boolean closeStreamsBelow(long time, long bound) {
+        boolean isDone = true;
+        for (MeasuredStream stream : streams.values()) {
+            isDone &= time <= measuredThrough || stream.closeBelow(time, bound);
+        }
+        return isDone;
     }
 
     @Override

@@ -49,9 +49,20 @@ public final class FakeNetwork {
     private long bytesSent;
     private int largestFrameBytes;
 
+    private boolean hasOlderBuild;
+
     FakeNetwork(World world, RandomGenerator random) {
         this.world = world;
         this.random = random;
+    }
+
+    /** A cluster that is founded from now on begins at the level before this build's, as if it had yet to be finalized. */
+    public void pretendOlderBuild() {
+        hasOlderBuild = true;
+    }
+
+    boolean hasOlderBuild() {
+        return hasOlderBuild;
     }
 
     public void setDelayMicros(long min, long max) {

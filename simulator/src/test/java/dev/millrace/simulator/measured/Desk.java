@@ -53,6 +53,14 @@ final class Desk {
     }
 
     Desk(Shape shape, String statements) {
+        this(shape, statements, true);
+    }
+
+    /** @param isFinalized if not, the cluster is at the level of the release before */
+    Desk(Shape shape, String statements, boolean isFinalized) {
+        if (!isFinalized) {
+            world.network().pretendOlderBuild();
+        }
         fleet = new Fleet(world, shape, line -> {});
         CompletableFuture<Boolean> ready = new CompletableFuture<>();
         new Operator(fleet).whenReady(() -> ready.complete(true));

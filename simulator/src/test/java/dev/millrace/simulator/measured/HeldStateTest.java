@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node that serves the stream is silent, which holds the watermark, while every meter goes on reporting to another. */
@@ -73,18 +74,19 @@ final class HeldStateTest {
     }
 
     @Test
-    void norABacklogThatLandsOnceTheCutHasBroughtItBackToItsFirstSize() {
-        Desk desk = underLoad("ts", 7_000, ALARM, HeldStateTest::sendUntilTaken);
+    void norAtLevelNineABacklogThatLandsOnceTheCutHasBroughtItBackToItsFirstSize() {
+        Desk desk = underLoad("ts", 7_000, ALARM, HeldStateTest::sendUntilTaken, false);
         desk.send(new ProducerNumber("gateway", 0, new Condition.Stated(SentThrough.of(desk.now()), null, true)), "");
         desk.world.runFor(4_000);
+        long sentAt = desk.now();
         for (int other = 1; other <= 8; other++) {
             sendUntilTaken(desk, readingsOf(7_000 * other, 7_000, desk.now()), new ProducerNumber("p" + other, 0));
         }
         desk.world.runFor(1_000);
 
-        // Those rows can never all fit, so this ends before the hold does.
+        // Those rows can never all fit, so this ends while they are being refused.
         assertThat(desk.status().stoppedQueries()).isEmpty();
-        assertThat(desk.view(0).spells(0).holds().isHeldAt(desk.view(0).time())).isTrue();
+        assertThat(desk.view(0).spells(0).holds().lastUntil()).isGreaterThan(sentAt + 1_000);
     }
 
     @Test
@@ -98,9 +100,9 @@ final class HeldStateTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"accepted_at", "ts"})
-    void aBacklogThatLandsAtOnceIsRefusedBeforeItStopsAnAlarm(String watermark) {
-        Desk desk = underLoad(watermark, 3500, ALARM, HeldStateTest::sendUntilTaken);
+    @CsvSource({"accepted_at, true", "ts, true", "accepted_at, false", "ts, false"})
+    void aBacklogThatLandsAtOnceStopsNoAlarm(String watermark, boolean isFinalized) {
+        Desk desk = underLoad(watermark, 3500, ALARM, HeldStateTest::sendUntilTaken, isFinalized);
         long frozenAt = desk.now();
         if (watermark.equals("ts")) {
             desk.send(new ProducerNumber("gateway", 0, new Condition.Stated(SentThrough.of(frozenAt), null, true)), "");
@@ -116,9 +118,10 @@ final class HeldStateTest {
                 .isGreaterThan(3500L * 65);
     }
 
-    @Test
-    void norDoesOneStopAnIncrease() {
-        Desk desk = underLoad("ts", 3000, INCREASE, HeldStateTest::sendUntilTaken);
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void norDoesOneStopAnIncrease(boolean isFinalized) {
+        Desk desk = underLoad("ts", 3000, INCREASE, HeldStateTest::sendUntilTaken, isFinalized);
         desk.fleet.hosts().forEach(host -> host.machine().pause());
         desk.world.runFor(25_000);
         desk.fleet.hosts().forEach(host -> host.machine().resume());
@@ -132,12 +135,14 @@ final class HeldStateTest {
                 .isGreaterThan(3000L * 80);
     }
 
-    @Test
-    void norOneThatHasHadNoRowsBefore() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void norOneThatHasHadNoRowsBefore(boolean isFinalized) {
         Desk desk = new Desk(
                 Shape.ofNodes(3).withHeap(12 << 20),
                 "CREATE STREAM s (ts TIMESTAMP, meter BIGINT, volts DOUBLE, WATERMARK FOR ts AS ts - INTERVAL '2' SECOND);"
-                        + INCREASE);
+                        + INCREASE,
+                isFinalized);
         for (int second = 0; second < 25; second++) {
             long stamp = desk.now() - 1000L * (25 - second);
             sendUntilTaken(desk, readingsOf(3000, stamp), new ProducerNumber("meters", second));
@@ -194,10 +199,16 @@ final class HeldStateTest {
     }
 
     private static Desk underLoad(String watermark, int meters, String queries, BiConsumer<Desk, Bytes> send) {
+        return underLoad(watermark, meters, queries, send, true);
+    }
+
+    private static Desk underLoad(
+            String watermark, int meters, String queries, BiConsumer<Desk, Bytes> send, boolean isFinalized) {
         Desk desk = new Desk(
                 Shape.ofNodes(3).withHeap(12 << 20),
                 "CREATE STREAM s (ts TIMESTAMP, meter BIGINT, volts DOUBLE," + " WATERMARK FOR ts AS " + watermark
-                        + " - INTERVAL '2' SECOND);" + queries);
+                        + " - INTERVAL '2' SECOND);" + queries,
+                isFinalized);
         desk.world.every(1000, () -> send.accept(desk, readingsOf(meters, desk.now())));
         desk.world.runFor(20_000);
         assertThat(desk.status().stoppedQueries())

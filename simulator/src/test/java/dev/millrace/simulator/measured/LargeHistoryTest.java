@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** One request spans more history than a step of a query has room for. Its sender halves its requests until they are taken. */
+/** One request spans more history than a step of a query has room for at level 9. Its sender halves its requests until they are taken. */
 final class LargeHistoryTest {
     private static final int ROWS = 32_000;
     private static final String WINDOWS = " FROM TUMBLE(s, ts, INTERVAL '1' SECOND) ";
@@ -138,7 +138,8 @@ final class LargeHistoryTest {
                 Shape.ofNodes(3).withHeap(12 << 20),
                 "CREATE STREAM s (ts TIMESTAMP, meter BIGINT, kwh DOUBLE, WATERMARK FOR ts AS ts - INTERVAL '2' SECOND);"
                         + "CREATE TABLE sites (id BIGINT PRIMARY KEY, site BIGINT);"
-                        + "CREATE " + definition);
+                        + "CREATE " + definition,
+                false);
         desk.sql("INSERT INTO sites VALUES (0, 10), (1, 11)");
         meters = meterCount;
         firstStamp = (desk.now() - 9 * 86_400_000L) / 1000 * 1000;

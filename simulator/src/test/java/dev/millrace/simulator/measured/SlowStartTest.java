@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A file of history is the first input of a query that cannot be split by key, and is sent as fast as it is taken. */
+/** A file of history is the first input of a query that cannot be split by key, and is sent as fast as it is taken. The cluster is at level 9, whose steps are not divisible. */
 final class SlowStartTest {
     private static final int ROWS_IN_A_REQUEST = 6000;
     private static final long DAY_MS = 86_400_000;
@@ -104,7 +104,8 @@ final class SlowStartTest {
         desk = new Desk(
                 Shape.ofNodes(3).withHeap(12 << 20),
                 "CREATE STREAM s (ts TIMESTAMP, meter BIGINT, kwh DOUBLE, WATERMARK FOR ts AS ts - INTERVAL '2' SECOND);"
-                        + "CREATE QUERY q AS " + select);
+                        + "CREATE QUERY q AS " + select,
+                false);
     }
 
     /** One request at a time. */

@@ -31,13 +31,17 @@ public final class Epoch {
     private final List<Piece> unmerged = new ArrayList<>();
     private final List<Piece> spares = new ArrayList<>();
     private @Nullable Gap missingLog;
+    private long rows;
     private long heldBytes;
+    private boolean isLeftToParts;
+    private boolean hasHandedOverParts;
 
     /** What {@link #settle} last found, until a batch or a partial is added. A shard that is behind asks on every tick. */
     private @Nullable List<BatchRef> missing;
 
     public void expect(BatchRef batch) {
         expected.add(batch);
+        rows += batch.batch().rowCount();
         missing = null;
     }
 
@@ -53,11 +57,33 @@ public final class Epoch {
             return true;
         }
         dropPieces(piece -> Arrays.stream(piece.covered()).anyMatch(each -> each == key));
-        if (covered.contains(key)) {
+        if (covered.contains(key) || hasHandedOverParts) {
             return false;
         }
         accept(new Piece(new long[] {key}, new long[] {key}, Bytes.EMPTY, batch.tickIndex()));
         return true;
+    }
+
+    /** From now on it takes no partial, since the shard will read the batches from the log. */
+    public void leaveToParts() {
+        isLeftToParts = true;
+    }
+
+    public boolean isLeftToParts() {
+        return isLeftToParts;
+    }
+
+    /** Gives the batches whose records have not been handed over, for the shard to read. They stay uncovered, in case one is gone. */
+    public List<BatchRef> handOverParts() {
+        leaveToParts();
+        dropPartials();
+        hasHandedOverParts = true;
+        return uncovered();
+    }
+
+    /** A batch that is read in parts is joined to a table whose loss was accepted. */
+    public void onLacksRows(BatchRef batch) {
+        lost.add(batch.key());
     }
 
     /** Forgets every partial that has not been handed over. */
@@ -86,6 +112,11 @@ public final class Epoch {
         return missingLog;
     }
 
+    /** Of the batches named so far. */
+    public long rows() {
+        return rows;
+    }
+
     public List<BatchRef> expected() {
         return Collections.unmodifiableList(expected);
     }
@@ -94,7 +125,7 @@ public final class Epoch {
     public void offer(LanePartial partial, int partition) {
         Piece piece =
                 new Piece(partial.covered(), partial.lost(), partial.pieceOf(partition), partial.newestTickIndex());
-        if (overlaps(piece, covered)) {
+        if (isLeftToParts || overlaps(piece, covered)) {
             return;
         }
         missing = null;
@@ -209,6 +240,7 @@ public final class Epoch {
         unmerged.forEach(reopened::accept);
         reopened.spares.addAll(spares);
         reopened.heldBytes = heldBytes;
+        reopened.isLeftToParts = isLeftToParts;
         return reopened;
     }
 

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.fold;
 
+import dev.millrace.cluster.coverage.DivisibleSteps;
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
@@ -16,9 +17,11 @@ import dev.millrace.engine.Overflow;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.function.BooleanSupplier;
@@ -29,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The limits of one {@link FoldLine}'s tasks, and what follows when one passes them. The sequencer is asked to split the culprits off.
  * Where that cannot help, the batch's next rerun gets more {@link Leeway}, and only one that overflows even then has a query stopped.
+ * A fork on measured time is not stopped. Its replicas read the epoch themselves, in parts.
  */
 final class Budget {
     /** What the batches of one second are allowed. It only ever widens. */
@@ -41,6 +45,8 @@ final class Budget {
         /** Nobody can be split off or stopped. A fork is bounded only by a frame, and each founding shard is rerun by itself. */
         UNAVOIDABLE
     }
+
+    private record ShardEpoch(ShardId shard, long end) {}
 
     /** Longer than the three holders may take over their turns at a rerun. */
     private static final long HOPELESS_AFTER_MS = 240_000;
@@ -66,6 +72,9 @@ final class Budget {
 
     /** By the end of the second. Every lane's epochs lie within one. */
     private final TreeMap<Long, Leeway> granted = new TreeMap<>();
+
+    /** The epochs that no rerun can serve. Only looked up. */
+    private final Set<ShardEpoch> leftToParts = new HashSet<>();
 
     private Leeway least;
     private int unanswered;
@@ -122,6 +131,10 @@ final class Budget {
             return memory.oversizedPartialBytes();
         }
         return least == Leeway.USUAL && granted.isEmpty() ? PIECES_FOR_A_FORK * memory.pieceBytes() : mostBytes();
+    }
+
+    boolean leavesToParts(ShardId shard, long acceptedAt) {
+        return leftToParts.contains(new ShardEpoch(shard, shard.lane().epochEnd(acceptedAt)));
     }
 
     boolean isUnavoidable(long acceptedAt) {
@@ -188,9 +201,14 @@ final class Budget {
         } else if (overflow.cause() != Overflow.Cause.WORK && !hadAllRoom) {
             least = isOneFold ? Leeway.ALL_ROOM : least;
             grant(Leeway.ALL_ROOM, outgrew, orders);
-        } else if (requests.stream()
-                .allMatch(request -> request.epochEnd()
-                        <= map.leases().owedThrough(request.shard(), memory.indivisiblePieceBytes()))) {
+        } else if (orders.scope().slices().size() == 1
+                && DivisibleSteps.areIn(orders.scope().firstShard(), ticks.view())
+                && !(map.canSplit(requests.get(0).shard(), requests.get(0).epochEnd())
+                        && !isOwed(requests.get(0))
+                        && canSlice(culprits.get(0), outgrew))) {
+            leftToParts.removeIf(epoch -> epoch.end() < ticks.view().backfills().earliestCut());
+            requests.forEach(request -> leftToParts.add(new ShardEpoch(request.shard(), request.epochEnd())));
+        } else if (requests.stream().allMatch(this::isOwed)) {
             // Some replica has closed this epoch, so it can be done.
             grant(Leeway.UNAVOIDABLE, outgrew, orders);
             if (forked && orders.limits().bytes() >= MemoryAccount.LARGEST_PARTIAL_BYTES) {
@@ -205,6 +223,10 @@ final class Budget {
         } else if (orders.scope().slices().size() == 1) {
             requests.forEach(request -> submit(request.asAtLimit(), outgrew, orders));
         }
+    }
+
+    private boolean isOwed(Submission.Outgrown request) {
+        return request.epochEnd() <= map.leases().owedThrough(request.shard(), memory.indivisiblePieceBytes());
     }
 
     private boolean canSlice(Overflow.Load load, FoldTask.Outgrew outgrew) {

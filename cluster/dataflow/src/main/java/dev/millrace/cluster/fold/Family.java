@@ -1,5 +1,6 @@
 package dev.millrace.cluster.fold;
 
+import dev.millrace.cluster.coverage.BatchRef;
 import dev.millrace.cluster.coverage.LanePartial;
 import dev.millrace.cluster.runtime.LearningCost;
 import dev.millrace.cluster.runtime.MemoryAccount;
@@ -8,12 +9,7 @@ import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.engine.Lane;
-import dev.millrace.engine.RegisteredQuery;
-import dev.millrace.engine.time.Edition;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -38,9 +34,6 @@ final class Family {
 
     /** By then a step has run many times as long as it should, on one block. */
     private static final int PAUSES_OF_A_LONG_STEP = 32;
-
-    /** A query, and {@link ShardMap#foldsUntil} for it. */
-    record Tenure(long queryId, OptionalLong tookOverAt, long until) {}
 
     final FoldLine line;
 
@@ -127,6 +120,10 @@ final class Family {
     /** One pass serves all the slices, unless they have overflowed together. */
     List<ShardId> servedWith(ShardId shard) {
         return overflowed ? List.of(shard) : shards;
+    }
+
+    boolean leavesToParts(ShardId shard, BatchRef batch) {
+        return budget.leavesToParts(shard, batch.acceptedAt());
     }
 
     /** Whether it has a step to take. */
@@ -227,23 +224,9 @@ final class Family {
     }
 
     private FoldWorker newWorker() {
-        List<RegisteredQuery> queries = tenures.stream()
-                .map(tenure -> view.catalog().query(tenure.queryId()))
-                .filter(Objects::nonNull)
-                .map(query -> query.registration().inPartition(0))
-                .toList();
-        Map<Edition, Long> editions = view.editionsOf(shards.get(0));
         FoldWorker made = new FoldWorker(
                 queue, 1, () -> 0, new LearningCost(node.environment().clock()), node.environment());
-        made.change(graph -> {
-            graph.pauseWith(this::pause);
-            editions.forEach(graph::changeRulesAt);
-            queries.forEach(graph::add);
-            for (Tenure tenure : tenures) {
-                tenure.tookOverAt().ifPresent(time -> graph.takeOver(tenure.queryId(), time));
-                graph.end(tenure.queryId(), tenure.until());
-            }
-        });
+        made.change(Tenure.toGraph(tenures, shards.get(0), view).andThen(graph -> graph.pauseWith(this::pause)));
         return made;
     }
 

@@ -149,6 +149,11 @@ public final class FoldStage {
         return shard.isForked() ? forks.isWorkingOn(shard, batch) : line.isWorkingOn(batch, shard.lane());
     }
 
+    /** Whether a batch of this one's epoch has proved too much for one partial of the shard, so that its replicas must read the epoch in parts. */
+    public boolean leavesToParts(ShardId shard, BatchRef batch) {
+        return shard.isForked() && forks.leavesToParts(shard, batch);
+    }
+
     /** The same for all the slices that one pass would serve. */
     public ShardId servedAs(ShardId shard) {
         return shard.isForked() ? forks.servedAs(shard) : shard;

@@ -27,7 +27,7 @@ import java.util.function.Consumer;
  */
 final class ForkFolds {
     /** What decides a family. */
-    private record Kinship(List<ShardId> shards, List<Family.Tenure> tenures) {}
+    private record Kinship(List<ShardId> shards, List<Tenure> tenures) {}
 
     private final FoldContext node;
     private final ClusterView view;
@@ -131,6 +131,11 @@ final class ForkFolds {
         return family != null && family.line.isWorkingOn(batch, shard.lane());
     }
 
+    boolean leavesToParts(ShardId shard, BatchRef batch) {
+        Family family = familyOfShard.get(shard);
+        return family != null && family.leavesToParts(shard, batch);
+    }
+
     private void run() {
         for (Family family : families.values()) {
             enlist(family);
@@ -220,16 +225,13 @@ final class ForkFolds {
     private List<Kinship> kinships() {
         ShardMap map = view.shardMap();
         List<Kinship> kinships = new ArrayList<>();
-        Map<List<Family.Tenure>, Kinship> newest = new HashMap<>();
+        Map<List<Tenure>, Kinship> newest = new HashMap<>();
         List<ShardId> inOrderOfKey = view.shards().stream()
                 .filter(shard -> shard.isForked() || apart.containsKey(shard))
                 .sorted(Comparator.comparing(shard -> map.keysOf(shard).from(), KeyRange::compare))
                 .toList();
         for (ShardId shard : inOrderOfKey) {
-            List<Family.Tenure> tenures = map.queriesByStartOf(shard).stream()
-                    .map(query -> new Family.Tenure(
-                            query.id(), view.catalog().tookOverAt(query), map.foldsUntil(shard, query)))
-                    .toList();
+            List<Tenure> tenures = Tenure.allIn(shard, view);
             Kinship kinship = newest.get(tenures);
             if (kinship == null || tenures.isEmpty() || !follows(shard, kinship, map)) {
                 kinship = new Kinship(new ArrayList<>(), tenures);

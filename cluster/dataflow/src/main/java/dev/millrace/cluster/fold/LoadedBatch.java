@@ -22,7 +22,7 @@ public record LoadedBatch(BatchRef ref, Bytes rows) {
         new Loading(refs, source, then, otherwise).goOn();
     }
 
-    LoggedRows toLoggedRows(Catalog catalog) {
+    public LoggedRows toLoggedRows(Catalog catalog) {
         TickBatch batch = ref.batch();
         Schema schema = catalog.stream(batch.streamId()).schema();
         return new LoggedRows(

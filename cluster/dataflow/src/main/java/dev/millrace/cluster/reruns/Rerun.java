@@ -23,7 +23,9 @@ public record Rerun(
         /** Whatever this node has sent went ahead of the reply. */
         IDLE,
         /** When one of the batches was last wanted, no holder had it. */
-        GONE
+        GONE,
+        /** One of the epoch's batches is too much for a partial of this fork, so the asker must read the epoch in parts. */
+        TOO_LARGE
     }
 
     public record RerunRequest(List<Rerun> reruns) implements Timed {}

@@ -70,6 +70,7 @@ public final class RerunRequests {
         boolean insists;
         boolean isAtWork;
         boolean gone;
+        boolean isTooLarge;
         boolean isBacklog;
     }
 
@@ -183,6 +184,9 @@ public final class RerunRequests {
             }
             chase.partitions.add(shard.partition());
             gone |= chase.gone;
+            if (chase.isTooLarge) {
+                epoch.leaveToParts();
+            }
         }
         return gone;
     }
@@ -311,6 +315,7 @@ public final class RerunRequests {
     /** An idle node's partial may still be on its way, so it is given one more deadline. */
     private void onStatus(Chase chase, Rerun rerun, Rerun.Status status, long askedAtMs) {
         chase.gone = status == Rerun.Status.GONE;
+        chase.isTooLarge |= status == Rerun.Status.TOO_LARGE;
         if (chase.awaitedSinceMs == askedAtMs) {
             int slower = Math.max(crowd, status == Rerun.Status.IDLE ? 1 : Rerun.timeFactorOf(rerun.served()));
             chase.awaitedSinceMs = NOT_AWAITED;

@@ -118,6 +118,9 @@ public final class RerunService {
             return Rerun.Status.WORKING;
         }
         ShardId served = stage.servedAs(rerun.served());
+        if (stage.leavesToParts(rerun.served(), rerun.batches().get(0))) {
+            return Rerun.Status.TOO_LARGE;
+        }
         String asker = rerun.forReducers() ? Outbox.REDUCERS : from;
         Set<Integer> partitions = rerun.forReducers()
                 ? Outbox.FOUNDING_PARTITIONS

@@ -224,6 +224,14 @@ final class Inbox {
         recount(end, epoch);
     }
 
+    /** See {@link Epoch#handOverParts}. Another fork may have its turn, since it asks for nothing meanwhile. */
+    List<BatchRef> handOverParts(long end) {
+        List<BatchRef> batches = epoch(end).handOverParts();
+        recount(end, epoch(end));
+        turn.release();
+        return batches;
+    }
+
     void closeThrough(long time) {
         closedThrough = time;
         forget(epochsByEnd.headMap(time, true));

@@ -8,6 +8,8 @@ final class Leeway {
     private long relaxedThrough;
     private long aloneThrough;
     private boolean takesShortSteps;
+    private long inPartsThrough;
+    private long leastRowsInParts;
 
     /** A split was refused, so for a while the shard is not held to the budget. */
     void relax(long from) {
@@ -35,5 +37,20 @@ final class Leeway {
 
     boolean stepsAlone(long from) {
         return from < aloneThrough;
+    }
+
+    /** An epoch was too much for one step. So for a while any with half as many rows is read in parts, which spares it a try in vain. */
+    void workInParts(long end, long rows) {
+        leastRowsInParts = end <= inPartsThrough ? Math.min(leastRowsInParts, rows / 2) : rows / 2;
+        inPartsThrough = Math.max(inPartsThrough, end + LASTS_MS);
+    }
+
+    /** Whether that depends on the epoch's rows, so that none may be merged until all are known. */
+    boolean mayWorkInParts(long end) {
+        return end <= inPartsThrough;
+    }
+
+    boolean worksInParts(long end, long rows) {
+        return mayWorkInParts(end) && rows >= leastRowsInParts;
     }
 }

@@ -46,6 +46,7 @@ final class Replica {
     private final Chaser chaser;
     private final GivingUp givingUp;
     private final Leeway leeway = new Leeway();
+    private final Deferral deferral;
     private final FailedSteps failedSteps;
     private final ResultGate gate;
     private final RestoreGate restoring;
@@ -81,12 +82,13 @@ final class Replica {
         givingUp = new GivingUp(shard, context.ticks(), context.starts(), context.batches());
         lossesKnownAt = view.losses().latestAt();
         gate = new ResultGate(shard, context);
+        deferral = new Deferral(shard, context);
         failedSteps = new FailedSteps(shard, context);
         restoring = new RestoreGate(shard, context);
         saver = new CheckpointSaver(
                 shard, context, results, file, () -> Optional.ofNullable(run).ifPresent(ShardRun::checkpointSoon));
         inbox = new Inbox(shard, view, context.environment().memory(), context.pulls());
-        chaser = new Chaser(shard, context.ticks(), inbox.epochs(), inbox::takes);
+        chaser = new Chaser(shard, context.ticks(), inbox.epochs(), this::wantsReruns);
         search = new CheckpointSearch(shard, context, results, file, saver, givingUp, new SearchHost());
     }
 
@@ -252,6 +254,10 @@ final class Replica {
         }
     }
 
+    private boolean wantsReruns(long end) {
+        return !Objects.requireNonNull(run).readsInParts(end) && inbox.takes(end);
+    }
+
     private boolean isFinished() {
         return lastPlace != Long.MAX_VALUE;
     }
@@ -314,7 +320,7 @@ final class Replica {
             // It opens late, and has no earlier results for anyone to wait for.
             host.results(0, opensAt, ResultBlock.EMPTY, 0, List.of());
         }
-        ShardRun started = new ShardRun(shard, start, inbox, chaser, context, leeway, host);
+        ShardRun started = new ShardRun(shard, start, inbox, chaser, context, leeway, deferral, host);
         run = started;
         context.dropped().onRun();
         copiesUnderWay = 1;

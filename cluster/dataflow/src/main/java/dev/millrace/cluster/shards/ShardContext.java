@@ -6,11 +6,13 @@ import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.runtime.PeerHealth;
 import dev.millrace.cluster.tables.TableHost;
+import dev.millrace.cluster.ticks.RowsOverdue;
 import dev.millrace.cluster.ticks.ShardBudget;
 import dev.millrace.cluster.ticks.Starts;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.ClusterView;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 
 /**
  * What all of a node's replicas share.
@@ -36,6 +38,7 @@ record ShardContext(
         AtomicLong growingBytes,
         OversizedSteps oversized,
         DroppedWork dropped,
+        Consumer<RowsOverdue> toVoters,
         long workBudget) {
     ClusterView view() {
         return ticks.view();

@@ -132,6 +132,7 @@ public final class ShardHost implements Ticks.Listener {
                 new AtomicLong(),
                 new OversizedSteps(environment.loop()),
                 new DroppedWork(environment, ticks),
+                overdue -> messenger.sendAll(ticks.view().voters(), overdue),
                 shardBudget);
         tables.onProgress(() -> replicas.values().stream()
                 .map(Replica::run)

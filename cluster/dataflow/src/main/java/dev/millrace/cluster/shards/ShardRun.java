@@ -22,6 +22,7 @@ import dev.millrace.records.Invariants;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +69,8 @@ final class ShardRun {
     private final Departures departures;
     private final StepLimits limiter;
     private final Leeway leeway;
+    private final Deferral deferral;
+    private final StepParts parts;
     private final CostMeter meter;
 
     private final long startedAt;
@@ -101,10 +104,12 @@ final class ShardRun {
             Chaser chaser,
             ShardContext context,
             Leeway leeway,
+            Deferral deferral,
             Host host) {
         this.context = context;
         this.host = host;
         this.leeway = leeway;
+        this.deferral = deferral;
         this.shard = shard;
         this.inbox = inbox;
         ticks = context.ticks();
@@ -117,6 +122,7 @@ final class ShardRun {
         departures = new Departures(shard, ticks.view());
         limiter = new StepLimits(shard, context, leeway, host::restart);
         windows = new Windows(shard, context, limiter, departures, start.time(), host, this::run);
+        parts = new StepParts(shard, context, windows, this::run);
         meter = new CostMeter(shard, context, windows, start.time(), checkpoints::hasten);
         startedAt = start.time();
         advancedTo = start.time();
@@ -189,7 +195,7 @@ final class ShardRun {
     void answer(AskRaised request, Consumer<AskRaised.Reply> reply) {
         long asOf = advancedTo;
         boolean hasLeft = Arrays.stream(request.queryIds()).anyMatch(id -> map.departure(shard, id) != null);
-        if (hasLeft || asOf < request.notBefore() || !windows.hasRoom()) {
+        if (hasLeft || asOf < request.notBefore() || !windows.hasRoom() || parts.isUnderWay()) {
             reply.accept(new AskRaised.NotNow());
         } else {
             windows.answer(request, asOf, reply);
@@ -205,7 +211,7 @@ final class ShardRun {
     }
 
     void onTableProgress() {
-        if (reader.awaitsTable()) {
+        if (reader.awaitsTable() || parts.isUnderWay()) {
             run();
         }
     }
@@ -213,6 +219,7 @@ final class ShardRun {
     void stop() {
         stopped = true;
         reader.stop();
+        parts.stop();
         context.oversized().leave(this);
         windows.close();
     }
@@ -257,7 +264,20 @@ final class ShardRun {
 
     /** See {@link Chaser#chase}. */
     boolean chase(RerunRequests reruns) {
-        return chaser.chase(reader.readThrough(), turn.heldBackMs(), retainedBytes(), reruns);
+        return parts.isUnderWay()
+                ? parts.lacksBatch()
+                : chaser.chase(reader.readThrough(), turn.heldBackMs(), retainedBytes(), reruns);
+    }
+
+    /** Whether the epoch with this end is to be read from the log, as things stand. */
+    boolean readsInParts(long end) {
+        Epoch epoch = Objects.requireNonNull(inbox.epochs().get(end));
+        return parts.hasUnread()
+                || epoch.isLeftToParts()
+                || leeway.worksInParts(end, epoch.rows())
+                || (leeway.mayWorkInParts(end) && retainedBytes() >= deferral.leavesFromBytes(limitsInParts()))
+                || deferral.isCalledFor(
+                        advancedTo, retainedBytes(), Windows.STATE_PER_PARTIAL_BYTE * epoch.heldBytes());
     }
 
     boolean awaitsCheckpoint() {
@@ -310,10 +330,25 @@ final class ShardRun {
                     .sum();
         }
         limiter.review();
+        if (parts.hasUnread() && !stopped) {
+            reviewUnread();
+        }
+    }
+
+    /** Only a run that begins again can take another replica's checkpoint, or tell of a batch that is gone. */
+    private void reviewUnread() {
+        if (parts.unreadSince() < ticks.view().cutOf(shard) || parts.lacksBatch()) {
+            host.restart();
+        } else {
+            deferral.review(parts.unreadSince(), advancedTo);
+        }
     }
 
     /** Takes one step: past time with no records, or past the next epoch if it is covered. */
     private boolean closeNext() {
+        if (parts.isUnderWay()) {
+            return goOnInParts();
+        }
         Map.Entry<Long, Epoch> first = inbox.epochs().firstEntry();
         long emptyUntil = shard.lane()
                 .epochStart(
@@ -344,21 +379,57 @@ final class ShardRun {
         if (mergesEarly && advancedTo < emptyUntil) {
             return advanceIfLater(emptyUntil);
         }
+        if (readsInParts(end)) {
+            return end <= reader.sealedThrough() && beginParts(end, epoch);
+        } else if (leeway.mayWorkInParts(end) && end > reader.sealedThrough()) {
+            return false;
+        }
         if (epoch.heldBytes() > 0 && waitsForRoom(Windows.STATE_PER_PARTIAL_BYTE * epoch.heldBytes())) {
             return false;
         }
         if (mergesEarly) {
             merge(end);
         }
+        noteMissingLog(epoch);
+        return covered && advanceIfLater(end, epoch.rows(), () -> complete(end, epoch));
+    }
+
+    private boolean beginParts(long end, Epoch epoch) {
+        if (epoch.isLeftToParts() && !leeway.worksInParts(end, epoch.rows())) {
+            leeway.workInParts(end, epoch.rows());
+        }
+        mergedThrough = end;
+        noteMissingLog(epoch);
+        parts.begin(end, inbox.handOverParts(end), epoch::onLacksRows, () -> complete(end, epoch));
+        return goOnInParts();
+    }
+
+    private boolean goOnInParts() {
+        if (parts.isDone()) {
+            long from = advancedTo;
+            return advanceIfLater(parts.time(), 0, () -> parts.onAdvancedFrom(from));
+        }
+        if (!parts.isBusy() && !waitsForRoom(parts.spanBytes())) {
+            StepLimits.Limits limits = limitsInParts();
+            boolean mayLeave = deferral.mayLeave(advancedTo, parts.time(), parts.unreadSince());
+            parts.goOn(limits, mayLeave ? deferral.leavesFromBytes(limits) : Long.MAX_VALUE);
+        }
+        return false;
+    }
+
+    private StepLimits.Limits limitsInParts() {
+        return limiter.limitsAfter(advancedTo, retainedBytes(), false);
+    }
+
+    private void noteMissingLog(Epoch epoch) {
         Optional.ofNullable(epoch.missingLog()).ifPresent(missing -> logMissingUntil = missing.to());
-        return covered && advanceIfLater(end, () -> complete(end, epoch));
     }
 
     /** Only when no step can end before this epoch does, or that step's checkpoint would have records which a replay adds again. */
     private void merge(long end) {
         inbox.drain(end, reader.nextTickIndex(), partial -> {
             mergedThrough = end;
-            windows.merge(end, partial, limiter.limitsAfter(advancedTo, retainedBytes()));
+            windows.merge(end, partial, limiter.limitsAfter(advancedTo, retainedBytes(), true));
         });
     }
 
@@ -375,6 +446,13 @@ final class ShardRun {
 
     /** Whether a long stretch is quiet is known only when the queue has caught up, so no second step is queued behind the first. */
     private long farthestStep(long emptyUntil) {
+        if (parts.hasUnread()) {
+            boolean isShort = leeway.takesShortSteps()
+                    || !deferral.mayLeave(advancedTo, advancedTo + LONGEST_STEP_MS, parts.unreadSince());
+            long end =
+                    isShort ? shard.lane().epochEnd(advancedTo) : shard.lane().epochStart(advancedTo + LONGEST_STEP_MS);
+            return emptyUntil <= end ? Long.MAX_VALUE : end;
+        }
         long step = leeway.takesShortSteps() ? shard.lane().epochEnd(advancedTo) : advancedTo + LONGEST_STEP_MS;
         if (!shard.lane().hasWindows() || advancedTo == 0 || emptyUntil <= step) {
             return Long.MAX_VALUE;
@@ -410,11 +488,15 @@ final class ShardRun {
     }
 
     private boolean advanceIfLater(long time) {
-        return advanceIfLater(time, () -> {});
+        if (parts.hasUnread() && time > advancedTo) {
+            parts.beginEmpty(time);
+            return goOnInParts();
+        }
+        return advanceIfLater(time, 0, () -> {});
     }
 
     /** A step may have to wait for a turn to save. {@code first} runs once it is sure to be taken. */
-    private boolean advanceIfLater(long time, Runnable first) {
+    private boolean advanceIfLater(long time, long wholeRows, Runnable first) {
         if (time <= advancedTo) {
             return false;
         }
@@ -435,6 +517,7 @@ final class ShardRun {
                         && maySaveAt(time)
                         && host.admitCheckpoint(windows.retainedBytes()))) {
             Invariants.check(mergedThrough <= time, "a checkpoint has no record that is later than itself");
+            Invariants.check(!parts.hasUnread(), "a checkpoint has every earlier record");
             checkpoints.onTaken(pacedAt(time));
             checkpointTickIndex = reader.firstOpenTickIndex();
             reader.streams().dropEnded(advancedTo);
@@ -442,7 +525,7 @@ final class ShardRun {
         long from = advancedTo;
         advancedTo = time;
         inbox.closeThrough(time);
-        windows.advance(from, time, alarmGrowth(0), checkpointTickIndex);
+        windows.advance(from, time, alarmGrowth(0), wholeRows, checkpointTickIndex);
         return true;
     }
 
@@ -453,6 +536,6 @@ final class ShardRun {
     }
 
     private boolean maySaveAt(long time) {
-        return time >= logMissingUntil && map.mayRaiseFloor(shard, time);
+        return time >= logMissingUntil && !parts.leavesUnread() && map.mayRaiseFloor(shard, time);
     }
 }

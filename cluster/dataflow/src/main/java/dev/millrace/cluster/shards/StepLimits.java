@@ -1,5 +1,6 @@
 package dev.millrace.cluster.shards;
 
+import dev.millrace.cluster.coverage.DivisibleSteps;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.view.Outcome;
 import dev.millrace.cluster.view.QueryInfo;
@@ -66,8 +67,13 @@ final class StepLimits {
         }
     }
 
-    /** Given up in the advance between these times. */
-    private record Lapse(long from, long to, List<Outgrowth> folds, boolean atLimit, boolean mayRetry) {}
+    /**
+     * Given up in the advance between these times.
+     *
+     * @param divisibleRows those of the epoch that it took whole, if it could have read them in parts. Otherwise 0
+     */
+    private record Lapse(
+            long from, long to, List<Outgrowth> folds, boolean atLimit, boolean mayRetry, long divisibleRows) {}
 
     private final ShardId shard;
     private final ShardContext context;
@@ -98,10 +104,11 @@ final class StepLimits {
                         && Engine.splitsByKey(live.get(0).registration().wholePlan()));
     }
 
-    Limits limitsAfter(long from, long heldBytes) {
+    /** @param takesWhole whether the step merges an epoch's partials */
+    Limits limitsAfter(long from, long heldBytes, boolean takesWhole) {
         boolean isFinal = !divisible || leeway.isRelaxed(from) || !map.canSplit(shard, from + 1);
         if (from < Math.max(1, isFinal ? owedThrough() : map.floorOf(shard))) {
-            return limitsOfAReplay();
+            return limitsOfAReplay(from, heldBytes, takesWhole);
         }
         MemoryAccount memory = context.environment().memory();
         long stateBytes = memory.indivisibleStateBytes();
@@ -116,9 +123,7 @@ final class StepLimits {
                     stateBytes, context.budget().stateBytes(), memory.pieceBytes(), work, false, false, false);
         }
         boolean alone = leeway.stepsAlone(from);
-        int streamId = Objects.requireNonNull(map.fork(shard)).streamId();
-        long mostStateBytes = memory.mostStateBytes(
-                heldBytes, context.view().spells(streamId).holds().isHeldAt(from));
+        long mostStateBytes = mostStateBytes(from, heldBytes);
         return new Limits(
                 mostStateBytes,
                 alone ? mostStateBytes : stateBytes,
@@ -129,26 +134,41 @@ final class StepLimits {
                 !alone);
     }
 
+    private long mostStateBytes(long from, long heldBytes) {
+        int streamId = Objects.requireNonNull(map.fork(shard)).streamId();
+        return context.environment()
+                .memory()
+                .mostStateBytes(
+                        heldBytes, context.view().spells(streamId).holds().isHeldAt(from));
+    }
+
     private long owedThrough() {
         return map.leases().owedThrough(shard, context.environment().memory().indivisiblePieceBytes());
     }
 
-    /** Some replica has closed these epochs, but perhaps only in short steps. */
-    private Limits limitsOfAReplay() {
+    /** Some replica has closed these epochs, but perhaps only in short steps, or in parts. */
+    private Limits limitsOfAReplay(long from, long heldBytes, boolean takesWhole) {
         Limits none = Limits.NONE;
-        long outputBytes = context.environment().memory().indivisiblePieceBytes();
-        return !shard.isForked() || leeway.takesShortSteps()
-                ? none
-                : new Limits(none.stateBytes(), none.growthBytes(), outputBytes, none.work(), false, false, true);
+        boolean mayShorten = shard.isForked() && !leeway.takesShortSteps();
+        boolean mayDivide = takesWhole && DivisibleSteps.areIn(shard, context.view());
+        return new Limits(
+                mayDivide ? mostStateBytes(from, heldBytes) : none.stateBytes(),
+                none.growthBytes(),
+                mayShorten ? context.environment().memory().indivisiblePieceBytes() : none.outputBytes(),
+                none.work(),
+                false,
+                false,
+                mayShorten || mayDivide);
     }
 
     boolean isHolding() {
         return !lapses.isEmpty();
     }
 
-    void add(long from, long to, List<Outgrowth> folds, Limits limits) {
+    void add(long from, long to, List<Outgrowth> folds, Limits limits, long wholeRows) {
         if (!folds.isEmpty()) {
-            lapses.add(new Lapse(from, to, folds, limits.isFinal(), limits.mayRetry()));
+            long divisibleRows = DivisibleSteps.areIn(shard, context.view()) ? wholeRows : 0;
+            lapses.add(new Lapse(from, to, folds, limits.isFinal(), limits.mayRetry(), divisibleRows));
         }
     }
 
@@ -176,7 +196,8 @@ final class StepLimits {
             held.clear();
         } else if (wasCutShort(lapses.element())) {
             restart.run();
-        } else if (lapses.element().mayRetry()) {
+        } else if (lapses.element().mayRetry()
+                || (lapses.element().atLimit() && lapses.element().divisibleRows() > 0)) {
             retry(lapses.element());
         } else if (lapses.element().from() < (lapses.element().atLimit() ? owedThrough() : map.floorOf(shard))) {
             // Another replica got through, so no split can be dated early enough.
@@ -201,6 +222,8 @@ final class StepLimits {
                 shard.lane().hasWindows() && lapse.to() > shard.lane().epochEnd(lapse.from());
         if (!leeway.takesShortSteps() && (couldBeShorter || !lapse.atLimit())) {
             leeway.shortenSteps();
+        } else if (lapse.divisibleRows() > 0 && !(lapse.atLimit() && lapse.mayRetry())) {
+            leeway.workInParts(lapse.to(), lapse.divisibleRows());
         } else {
             leeway.stepAlone(lapse.from());
         }

@@ -312,6 +312,11 @@ final class Windows {
         step(() -> shard.keepStreams(streamIds));
     }
 
+    /** Any other change that adds no state. */
+    void change(Consumer<WindowShard> change) {
+        step(() -> change.accept(shard));
+    }
+
     void restore(Checkpoint start) {
         long growthBytes = start.mostRestoredBytes();
         growingBytes.addAndGet(growthBytes);
@@ -410,14 +415,34 @@ final class Windows {
         return latest.stops();
     }
 
-    /** With a tick index, it also makes a checkpoint that goes on from that tick. {@code growthBytes} are set aside until it is done. */
-    void advance(long from, long to, long growthBytes, @Nullable Long checkpointTickIndex) {
+    /** Does a part of the step to this time, which may add so much to the state. An advance to that time follows the last. */
+    <T> void workOn(
+            long to, long growthBytes, StepLimits.Limits limits, Function<WindowShard, T> part, Consumer<T> then) {
+        changedSinceAdvance = true;
+        wasBusy = true;
+        growingBytes.addAndGet(growthBytes);
+        submit(
+                false,
+                () -> {
+                    limit(limits, to);
+                    return heap.spend(usualGrowth() + growthBytes, () -> part.apply(shard));
+                },
+                () -> growingBytes.addAndGet(-growthBytes),
+                then);
+    }
+
+    /**
+     * With a tick index, it also makes a checkpoint that goes on from that tick. {@code growthBytes} are set aside until it is done.
+     *
+     * @param wholeRows those of the epoch that it closes, if their partials were merged
+     */
+    void advance(long from, long to, long growthBytes, long wholeRows, @Nullable Long checkpointTickIndex) {
         if (!changedSinceAdvance && queue.size() == 0 && to < latest.nextWindowEnd() && checkpointTickIndex == null) {
             count(from, to, ResultBlock.EMPTY);
             report(to, ResultBlock.EMPTY);
             return;
         }
-        StepLimits.Limits applied = limiter.limitsAfter(from, retainedBytes);
+        StepLimits.Limits applied = limiter.limitsAfter(from, retainedBytes, wholeRows > 0);
         boolean closesEpoch = id.lane().epochStart(to) > from;
         boolean isBrief = isBriefAdvance(to);
         changedSinceAdvance = false;
@@ -449,7 +474,7 @@ final class Windows {
                 },
                 () -> growingBytes.addAndGet(-growthBytes),
                 advanced -> {
-                    limiter.add(from, to, advanced.outgrown(), applied);
+                    limiter.add(from, to, advanced.outgrown(), applied, wholeRows);
                     if (advanced.spill() != null && !advanced.outgrown().isEmpty()) {
                         limiter.restartWhenReleased();
                     } else {

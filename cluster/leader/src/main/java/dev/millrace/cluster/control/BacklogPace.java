@@ -24,7 +24,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
- * Lets no more rows into a stream whose watermark stands still than its large queries have room for. A backlog lands faster than their
+ * Only until level 10, whose steps are divisible. It lets no more rows into a stream whose watermark stands still than its large queries have room for. A backlog lands faster than their
  * sizes are reported, so this counts rows, and learns from the reports what a row costs. Rows that are in the log cannot be taken back.
  *
  * <p>A watermark that follows the data moves with a backlog, so nothing piles up. But each second's rows are one step, and a query that

@@ -11,6 +11,7 @@ import dev.millrace.cluster.sequencer.commands.Decision;
 import dev.millrace.cluster.ticks.Envelope;
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.ticks.PartialSizes;
+import dev.millrace.cluster.ticks.RowsOverdue;
 import dev.millrace.cluster.ticks.Vouch;
 import dev.millrace.cluster.ticks.WindowsClaim;
 import dev.millrace.cluster.view.Change;
@@ -85,6 +86,7 @@ public final class Controllers implements Control {
         messenger.on(Starvation.ForksStarved.class, reports::add);
         messenger.on(StolenTime.TimeStolen.class, reports::add);
         messenger.on(PartialSizes.class, reducers::add);
+        messenger.on(RowsOverdue.class, (from, rows) -> holdMemory.onOverdue(rows));
         messenger.on(LeadersReport.class, (from, own) -> {
             reports.add(own.report());
             progress.onLeadersReport(own.report());

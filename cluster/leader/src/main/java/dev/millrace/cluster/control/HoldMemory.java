@@ -5,6 +5,7 @@ import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.sequencer.commands.Decision;
 import dev.millrace.cluster.sequencer.watermarks.SourceWait;
 import dev.millrace.cluster.ticks.NodeReport;
+import dev.millrace.cluster.ticks.RowsOverdue;
 import dev.millrace.cluster.ticks.ShardBudget;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
@@ -14,6 +15,7 @@ import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.engine.Engine;
 import dev.millrace.engine.FoldCost;
 import dev.millrace.engine.Lane;
+import dev.millrace.engine.time.rules.Level10;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
@@ -27,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The leader's watch on what {@link WatermarkWaits} cost. Records keep coming while no window closes, so state grows until the wait ends. It is cut short
  * if its next step could fill a node's room, or take a query past its own limit, since either would stop a query for good. What comes too fast for
- * that is left to the {@link BacklogPace}.
+ * that, forks leave in the log, and the wait is also cut if they have had to for long. Until level 10 it is left to the {@link BacklogPace}.
  */
 final class HoldMemory {
     /** The next step of a hold, the second by which a size may be older than its report, and one to spare. */
@@ -70,6 +72,8 @@ final class HoldMemory {
 
     private final WatermarkWaits waits;
     private final BacklogPace pace;
+    /** The streams of which a fork has told since the last review. */
+    private final Set<Integer> overdue = new TreeSet<>();
 
     /** By stream, the start of each wait that could be cut. */
     private Map<Integer, Long> waitingFrom = Map.of();
@@ -83,6 +87,11 @@ final class HoldMemory {
 
     void onLeaderChanged() {
         pace.forget();
+        overdue.clear();
+    }
+
+    void onOverdue(RowsOverdue rows) {
+        overdue.add(rows.streamId());
     }
 
     boolean boundsBursts(int streamId) {
@@ -114,7 +123,11 @@ final class HoldMemory {
             view.shards().forEach(shard -> review(shard, rooms, toCut));
             rooms.forEach((memberId, room) -> review(new Subject(memberId, WHOLE_ROOM, 0, roomFrom), room, toCut));
         }
-        if (waits.boundEveryWait()) {
+        overdue.stream().filter(view.catalog()::isLive).forEach(toCut::add);
+        overdue.clear();
+        if (view.follows(Level10.STEPS_ARE_DIVISIBLE)) {
+            pace.forget();
+        } else if (waits.boundEveryWait()) {
             pace.review(toCut);
         }
         toCut.forEach(streamId -> waits.cut(streamId, decide));

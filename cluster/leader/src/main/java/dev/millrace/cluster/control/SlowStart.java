@@ -12,6 +12,7 @@ import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.engine.Engine;
+import dev.millrace.engine.time.rules.Level10;
 import dev.millrace.engine.time.rules.Level9;
 import dev.millrace.records.Watermark;
 import java.util.ArrayDeque;
@@ -28,7 +29,7 @@ import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds the rows of a second until {@link BacklogPace} has measured live data. Where the watermark follows the data, a second's rows are one
+ * Only until level 10, whose steps are divisible. It bounds the rows of a second until {@link BacklogPace} has measured live data. Where the watermark follows the data, a second's rows are one
  * step, however much history they span, and a query that cannot be split by key is stopped if it has no room for that. The bound is the most of:
  *
  * <ul>
@@ -143,7 +144,10 @@ final class SlowStart {
         Watermark rule = stream == null || stream.schema().isDerived()
                 ? null
                 : stream.schema().watermark();
-        return rule != null && rule.followsData() && view.follows(Level9.STREAMS_START_SLOWLY);
+        return rule != null
+                && rule.followsData()
+                && view.follows(Level9.STREAMS_START_SLOWLY)
+                && !view.follows(Level10.STEPS_ARE_DIVISIBLE);
     }
 
     private Ramp newRamp(int streamId) {

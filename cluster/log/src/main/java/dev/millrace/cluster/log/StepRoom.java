@@ -14,6 +14,7 @@ import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.StepTrial;
 import dev.millrace.engine.table.Tables;
 import dev.millrace.engine.time.StampSummary;
+import dev.millrace.engine.time.rules.Level10;
 import dev.millrace.records.EncodedRows;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
@@ -25,7 +26,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Where a watermark follows the data, a request is one step however much history it spans. A query that cannot be split by key is stopped if
+ * Only until level 10, whose steps are divisible. Where a watermark follows the data, a request is one step however much history it spans. A query that cannot be split by key is stopped if
  * it has no room for that step, and rows in the log cannot be taken back. So a request that might be too much is tried first, and refused
  * if it is. The leader paces those that are each small enough.
  */
@@ -68,7 +69,9 @@ final class StepRoom {
             Runnable take,
             Consumer<MillraceException> refuse) {
         long partialBytes = (long) (USABLE * memory.oversizedPartialBytes());
-        List<RegisteredQuery> queries = GREEDIEST.mostBytes(rows) > partialBytes && stamps.spanMs() > HISTORY_MS
+        List<RegisteredQuery> queries = !view.follows(Level10.STEPS_ARE_DIVISIBLE)
+                        && GREEDIEST.mostBytes(rows) > partialBytes
+                        && stamps.spanMs() > HISTORY_MS
                 ? onMeasuredTime(stream)
                 : List.of();
         if (queries.isEmpty()) {

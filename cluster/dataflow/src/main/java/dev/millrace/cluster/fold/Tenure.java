@@ -1,0 +1,42 @@
+package dev.millrace.cluster.fold;
+
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.ShardId;
+import dev.millrace.cluster.view.ShardMap;
+import dev.millrace.engine.MegaGraph;
+import dev.millrace.engine.RegisteredQuery;
+import dev.millrace.engine.time.Edition;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+
+/** A query of a shard, and {@link ShardMap#foldsUntil} for it. */
+public record Tenure(long queryId, OptionalLong tookOverAt, long until) {
+    /** In order of start. */
+    public static List<Tenure> allIn(ShardId shard, ClusterView view) {
+        ShardMap map = view.shardMap();
+        return map.queriesByStartOf(shard).stream()
+                .map(query -> new Tenure(query.id(), view.catalog().tookOverAt(query), map.foldsUntil(shard, query)))
+                .toList();
+    }
+
+    /** What gives them to a new graph of one partition. It may run on any thread. */
+    public static Consumer<MegaGraph> toGraph(List<Tenure> tenures, ShardId shard, ClusterView view) {
+        List<RegisteredQuery> queries = tenures.stream()
+                .map(tenure -> view.catalog().query(tenure.queryId()))
+                .filter(Objects::nonNull)
+                .map(query -> query.registration().inPartition(0))
+                .toList();
+        Map<Edition, Long> editions = view.editionsOf(shard);
+        return graph -> {
+            editions.forEach(graph::changeRulesAt);
+            queries.forEach(graph::add);
+            for (Tenure tenure : tenures) {
+                tenure.tookOverAt().ifPresent(time -> graph.takeOver(tenure.queryId(), time));
+                graph.end(tenure.queryId(), tenure.until());
+            }
+        };
+    }
+}
