@@ -47,7 +47,9 @@ class Cluster:
         patience = PATIENCE + len(body) / SQL_BYTES_PER_SECOND_OF_PATIENCE
         with self._senders.numbering() as numbering:
             headers = {"Content-Type": "text/plain"} | numbering
-            reply = self._call(Request("POST", "/v1/sql", patience, body, lambda: headers, writes=True))
+            reply = self._call(
+                Request("POST", "/v1/sql", patience, body, lambda: headers, writes=True, may_take_long=True)
+            )
         return [result_of(fields) for fields in reply["results"]]
 
     def producer(self, stream: str, *, timeout: float = 120) -> Producer:

@@ -30,9 +30,11 @@ class Feed:
         self._route = Route(nodes)
         self._node_count = len(nodes)
         self._positions = positions
+        self._usual_silence = SILENCE + len(positions.names()) / NAMES_PER_SECOND_OF_SILENCE
         self._on_stale = on_stale
         self._is_stale = False
-        self._failing_since: float | None = None
+        self._waiting_since = time.monotonic()
+        """For news. The time that the program spends on other things does not count."""
         self._failures = 0
         self._furthest = (-math.inf, -math.inf)
 
@@ -70,12 +72,12 @@ class Feed:
             {name: value for name, value in vars(cursor).items() if value is not None and value is not False}
             for cursor in self._positions.resume()
         ]
-        silence = (SILENCE + len(cursors) / NAMES_PER_SECOND_OF_SILENCE) * 2 ** min(self._rounds(), MOST_DOUBLINGS)
+        silence = self._usual_silence * 2 ** min(self._rounds(), MOST_DOUBLINGS)
         body = json.dumps({"queries": cursors}).encode()
         return Request("POST", "/v1/subscribe", silence, body, lambda: HEADERS)
 
     def _lines_of(self, response: http.client.HTTPResponse) -> Iterator[Line]:
-        standing_still = 0
+        standing_still = news = 0
         for text in _whole_lines(response):
             line = json.loads(text)
             if "error" in line and "query" not in line:
@@ -83,33 +85,37 @@ class Feed:
             if self._is_news(line):
                 standing_still = 0
                 self._note_news()
+                news += 1
+                if news == LINES_OF_STANDING_STILL:
+                    self._route.set_patience(self._usual_silence)
             else:
                 standing_still += "progress" in line
+            given_at = time.monotonic()
             yield line
+            self._waiting_since += time.monotonic() - given_at
             if self._positions.all_ended() or self._positions.must_resume:
                 return
             if standing_still >= LINES_OF_STANDING_STILL or self._route.is_cancelled:
                 raise MillraceError("unavailable", "progress stands still", retryable=True)
 
     def _is_news(self, line: Line) -> bool:
-        """A watermark may stand still while all is well, so the log's own progress is news too."""
+        """A watermark may stand still while all is well, so the log's own progress is news too. One query's rows say nothing of another's."""
         if "progress" not in line:
-            return "rows" in line
+            return False
         before = self._furthest
         self._furthest = (max(before[0], line["progress"]), max(before[1], line.get("log_progress", -math.inf)))
         return self._furthest != before
 
     def _note_news(self) -> None:
         self._failures = 0
-        self._failing_since = None
+        self._waiting_since = time.monotonic()
         if self._is_stale:
             self._is_stale = False
             self._on_stale(False)
 
     def _turn_to_another_node(self) -> None:
         self._failures += 1
-        self._failing_since = self._failing_since or time.monotonic()
-        if not self._is_stale and time.monotonic() - self._failing_since >= STALE_AFTER:
+        if not self._is_stale and time.monotonic() - self._waiting_since >= STALE_AFTER:
             self._is_stale = True
             self._on_stale(True)
         self._route.move_on()

@@ -1,5 +1,6 @@
 """The cluster's addresses, and what it takes to be let in."""
 
+import contextlib
 import http.client
 import ipaddress
 import os
@@ -42,6 +43,15 @@ class Nodes:
         if url.scheme == "https":
             return http.client.HTTPSConnection(url.netloc, context=self._tls)
         return http.client.HTTPConnection(url.netloc)
+
+    def is_ready(self, index: int, within: float) -> bool:
+        with contextlib.closing(self.connection(index)) as probe:
+            probe.timeout = within
+            try:
+                probe.request("GET", "/v1/ready", headers=self.headers)
+                return probe.getresponse().status == http.HTTPStatus.OK
+            except (OSError, http.client.HTTPException):
+                return False
 
 
 def _parse(url: str) -> SplitResult:

@@ -1,13 +1,15 @@
 """Sends a request to one node after another, until one gives a final answer."""
 
+import contextlib
 import http.client
 import json
 import random
 import socket
 import ssl
+import sys
 import threading
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass
 from typing import Any, TypeVar
 
@@ -17,6 +19,11 @@ from .nodes import Nodes
 NETWORK_ERRORS = (OSError, http.client.HTTPException)
 LONGEST_BACKOFF = 1.0
 MOST_DOUBLINGS = 4
+PIECE_BYTES = 1 << 14
+LONGEST_ANSWER = 40.0
+"""A node gives a statement 30 s."""
+TCP_NOTSENT_LOWAT = {"linux": 25, "darwin": 0x201}
+"""Not every build of Python names this option."""
 
 T = TypeVar("T")
 
@@ -26,6 +33,7 @@ class Request:
     """It must be safe to repeat.
 
     `patience` is how many seconds a node may be silent before another is tried. It doubles once all have been.
+    A request that `may_take_long` is awaited for as long as its node answers other requests within that time.
     """
 
     method: str
@@ -34,6 +42,7 @@ class Request:
     body: bytes = b""
     headers: Callable[[], Mapping[str, str]] = dict
     writes: bool = False
+    may_take_long: bool = False
 
 
 @dataclass(frozen=True)
@@ -49,6 +58,8 @@ class Route:
         self._nodes = nodes
         self._index = nodes.preferred
         self._connection = nodes.connection(self._index)
+        self._socket: socket.socket | None = None
+        """The connection hands it over to a reply that lasts until it is closed."""
         self._cancelled = threading.Event()
 
     @property
@@ -69,7 +80,10 @@ class Route:
             try:
                 self._connect(patience)
                 was_sent = True
-                return read(self._send(request))
+                # What the link still holds may take as long again, and the time is no sign of a fault.
+                sending = self._send(request, patience)
+                deadline += sending
+                return read(self._response(request, patience + sending))
             except MillraceError as refusal:
                 error = refusal
                 may_be_applied |= request.writes and _leaves_doubt(refusal)
@@ -95,6 +109,11 @@ class Route:
         self._index = (self._index + 1) % len(self._nodes)
         self._connection = self._nodes.connection(self._index)
 
+    def set_patience(self, seconds: float) -> None:
+        """For the reply that is being read."""
+        if self._socket and self._socket.fileno() >= 0:
+            self._socket.settimeout(seconds)
+
     def pause(self, seconds: float) -> None:
         self._cancelled.wait(seconds)
 
@@ -109,17 +128,58 @@ class Route:
         self._connection.timeout = patience
         if self._connection.sock is None:
             self._connection.connect()
-        self._connection.sock.settimeout(patience)
+            _keep_little_unsent(self._connection.sock)
+        self._socket = self._connection.sock
+        self.set_patience(patience)
 
-    def _send(self, request: Request) -> http.client.HTTPResponse:
-        headers = {**self._nodes.headers, **request.headers()}
-        self._connection.request(request.method, request.path, request.body, headers)
-        response = self._connection.getresponse()
+    def _send(self, request: Request, patience: float) -> float:
+        """Gives the seconds that it took. A link that has been slow so far may also pause for longer."""
+        began = time.monotonic()
+        headers = {**self._nodes.headers, **request.headers(), "Content-Length": str(len(request.body))}
+        self._connection.request(request.method, request.path, request.body[:PIECE_BYTES], headers)
+        rest = memoryview(request.body)[PIECE_BYTES:]
+        while rest:
+            self.set_patience(patience + time.monotonic() - began)
+            rest = rest[self._connection.sock.send(rest) :]
+        return time.monotonic() - began
+
+    @contextlib.contextmanager
+    def _watched(self, patience: float) -> Iterator[None]:
+        """Breaks the connection if its node stops answering."""
+        ended, index, link = threading.Event(), self._index, self._connection.sock
+
+        def watch() -> None:
+            while not ended.wait(patience / 2):
+                if not self._nodes.is_ready(index, patience / 2) and not ended.is_set():
+                    with contextlib.suppress(OSError):
+                        socket.socket.shutdown(link, socket.SHUT_RDWR)
+                    return
+
+        self.set_patience(LONGEST_ANSWER + patience)
+        threading.Thread(target=watch, name="millrace watch of a statement", daemon=True).start()
+        try:
+            yield
+        finally:
+            ended.set()
+
+    def _response(self, request: Request, patience: float) -> http.client.HTTPResponse:
+        self.set_patience(patience)
+        with self._watched(patience) if request.may_take_long else contextlib.nullcontext():
+            response = self._connection.getresponse()
+        self.set_patience(patience)
         self._nodes.has_answered = True
         if response.status != http.HTTPStatus.OK:
             raise _refusal(response, self._nodes.name(self._index))
         self._nodes.preferred = self._index
         return response
+
+
+def _keep_little_unsent(link: socket.socket | None) -> None:
+    """Otherwise megabytes would wait in the socket, and look as if they had been sent."""
+    option = TCP_NOTSENT_LOWAT.get(sys.platform)
+    if link and option:
+        with contextlib.suppress(OSError):
+            link.setsockopt(socket.IPPROTO_TCP, option, PIECE_BYTES)
 
 
 def backoff(rounds: int) -> float:
