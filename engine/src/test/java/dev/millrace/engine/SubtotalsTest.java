@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.millrace.records.encoding.RowsReader;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
+import dev.millrace.testkit.OwnHeap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,6 +64,36 @@ class SubtotalsTest {
         addTotalsBy("k", String::valueOf);
         Random random = new Random(1);
         check(rows(300_000, i -> row(0, i < 2048 ? Math.nextUp(0x1p-30) + i % 2 : -Math.nextDown(64.0), random)));
+    }
+
+    /** Only 80 pairs of a row and a query match. With 8 columns there is room for some of the keys at a time, and with 250 for none. */
+    @Test
+    @OwnHeap(mib = 128)
+    void theCellsOfAWideStreamKeepWithinTheLimit() {
+        for (int width : new int[] {8, 250}) {
+            List<String> columns = IntStream.range(0, width).mapToObj(i -> "c" + i).toList();
+            TestStream wide = TestStream.of(0, "k INT, " + String.join(" DOUBLE, ", columns) + " DOUBLE");
+            List<String> functions = List.of("AVG", "MIN", "MAX", "STDDEV", "COUNT");
+            List<Map<String, String>> contents = new ArrayList<>();
+            for (int batchRows : new int[] {SMALL_BATCH, 16_000}) {
+                MegaGraph graph = Engine.newGraph(1);
+                graph.limitTo(new FoldLimits(16 << 20, false, 0, FoldLimits.UNTIMED, () -> false));
+                for (int id = 0; id < 80; id++) {
+                    String function = functions.get(id % 5);
+                    String list = columns.stream().map(column -> "%s(%s) AS %2$s".formatted(function, column)).collect(Collectors.joining(", "));
+                    graph.add(wide.query(id, 0, 1, "SELECT " + list + SECOND + "WHERE k = " + 1000 * (id / 5) + " GROUP BY window_end"));
+                }
+                MegaGraph.Fold fold = graph.open(Lane.WHOLE_SECONDS, NOW + 1000);
+                for (int first = 0; first < 16_000; first += batchRows) {
+                    long offset = first;
+                    Bytes batch = wide.encode(rows(batchRows, i -> new Object[] {offset + i, 1.5 * (offset + i)}));
+                    graph.fold(new LoggedRows(0, wide.schema(), NOW, first, batch, new int[0]), List.of(fold));
+                }
+                contents.add(PartialContents.of(Lane.WHOLE_SECONDS, fold.finish().get(0)));
+                assertThat(graph.retainedBytes()).isLessThan(12 << 20);
+            }
+            assertThat(contents.get(1)).isNotEmpty().isEqualTo(contents.get(0));
+        }
     }
 
     @ParameterizedTest

@@ -1,5 +1,6 @@
 package dev.millrace.engine.fold;
 
+import dev.millrace.engine.FoldLimits;
 import dev.millrace.engine.aggregate.Arguments;
 import dev.millrace.engine.aggregate.CellLayout;
 import dev.millrace.engine.aggregate.Cells;
@@ -21,6 +22,11 @@ final class Subtotals {
     static final int MOST_COLUMNS = 2;
 
     private static final int MOST_GROUPS = 1 << 14;
+    private static final long MOST_BYTES = 8 << 20;
+
+    /** The cells may take one part in so many of a fold's limit. */
+    private static final int PARTS_OF_THE_LIMIT = 4;
+
     private static final int PLACE_BITS = 14;
     private static final int PLACE_WORDS = 3;
     private static final long SPREAD = 0x9E3779B97F4A7C15L;
@@ -60,8 +66,16 @@ final class Subtotals {
         empty(placeOf(0));
     }
 
-    boolean hasRoomForABlock() {
-        return firstRows.count + Pairs.CAPACITY <= MOST_GROUPS && rowCount + Pairs.CAPACITY <= CutSum.MOST_ROWS;
+    /** Every key has a cell with all the states, whether or not any fold wants it. So wide cells may have no room for even one block. */
+    static boolean canFit(List<FoldShape.State> states, FoldLimits limits) {
+        return mostGroups(new FoldShape(List.of(), states).newLayout(), limits) >= Pairs.CAPACITY;
+    }
+
+    /** Texts and very wide sums lie beside the cells, and may take as much again. */
+    boolean hasRoomForABlock(FoldLimits limits) {
+        return firstRows.count + Pairs.CAPACITY <= mostGroups(layout, limits)
+                && rowCount + Pairs.CAPACITY <= CutSum.MOST_ROWS
+                && cells.retainedBytes() <= 2 * mostBytes(limits);
     }
 
     /** Takes the batch's first so many rows. Returns false, and adds none, if a value of the columns is NULL or is a text without a tag. */
@@ -77,7 +91,7 @@ final class Subtotals {
         }
         firstRows.add(batch, work.positions, 0, newCount);
         if (firstRows.count * layout.wordCount() > cells.capacity()) {
-            cells.resize(Math.min(MOST_GROUPS, 2 * firstRows.count) * layout.wordCount());
+            cells.resize(Math.min(mostGroups(layout, work.limits), 2 * firstRows.count) * layout.wordCount());
         }
         for (int state = 0; state < states.size(); state++) {
             add(state, batch, count, work);
@@ -108,6 +122,14 @@ final class Subtotals {
                 + cells.retainedBytes()
                 + firstRows.retainedBytes()
                 + tile.retainedBytes();
+    }
+
+    private static int mostGroups(CellLayout layout, FoldLimits limits) {
+        return (int) Math.min(MOST_GROUPS, mostBytes(limits) / Long.BYTES / Math.max(1, layout.wordCount()));
+    }
+
+    private static long mostBytes(FoldLimits limits) {
+        return Math.min(MOST_BYTES, limits.bytes() / PARTS_OF_THE_LIMIT);
     }
 
     /** Lists the rows that begin groups too. The loop calls nothing, so that its variables stay in registers. */

@@ -83,7 +83,7 @@ final class SummedRoutes {
                 choose(destinations);
             }
         }
-        if (isUnderWay() && !subtotals().hasRoomForABlock()) {
+        if (isUnderWay() && !subtotals().hasRoomForABlock(work.limits)) {
             flush();
         }
         // Traced work must be that of the folds themselves.
@@ -131,7 +131,7 @@ final class SummedRoutes {
                 routes.add(route);
             }
         }
-        if (routes.size() < 2) {
+        if (routes.size() < 2 || !Subtotals.canFit(List.copyOf(states), work.limits)) {
             routes.clear();
             batchesToPass = MOST_BATCHES_PASSED / 16;
             unpaidBytes = Integer.MAX_VALUE;
