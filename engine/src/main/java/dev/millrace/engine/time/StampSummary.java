@@ -1,5 +1,9 @@
 package dev.millrace.engine.time;
 
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.MillraceException;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -23,6 +27,12 @@ public record StampSummary(List<Run> runs, int tailRows, long tailMedian) {
     public static final long NEAR_MS = 60_000;
 
     private static final int MOST_RUNS = 16;
+
+    /** Its copy, and the step to the next or the room that a sort may take. */
+    private static final int STAMP_BYTES = 2 * Long.BYTES;
+
+    /** With its places in lists. */
+    private static final int RUN_BYTES = 100;
 
     /** Stamps that, once sorted, follow each other so closely that whoever believes the first may believe the last. */
     public record Run(long from, long to, int rows) {
@@ -51,20 +61,21 @@ public record StampSummary(List<Run> runs, int tailRows, long tailMedian) {
     }
 
     /** May sort the stamps, which are in the request's order. */
-    static StampSummary of(long[] stamps, int count, long maxJumpMs) {
+    static StampSummary of(long[] stamps, int count, long maxJumpMs, long mostBytes) {
         long[] tail = Arrays.copyOfRange(stamps, Math.max(0, count - DataClock.WITNESSES), count);
-        long median = medianOf(tail, tail.length);
-
         LongSummaryStatistics all = Arrays.stream(stamps, 0, count).summaryStatistics();
-        if (all.getMax() - all.getMin() <= Math.min(NEAR_MS, maxJumpMs)) {
-            return new StampSummary(List.of(new Run(all.getMin(), all.getMax(), count)), tail.length, median);
+        if (isOneRun(all, maxJumpMs)) {
+            return ofOneRun(all, tail);
         }
+        long median = medianOf(tail, tail.length);
         boolean inOrder = IntStream.range(1, count).allMatch(at -> stamps[at - 1] <= stamps[at]);
         long lastHigh = Arrays.stream(stamps, Math.max(0, count - Habits.SETTLED_ROWS), count)
                 .max()
                 .orElseThrow();
         Arrays.sort(stamps, 0, count);
-        List<Run> every = cut(stamps, count, longestStep(stamps, count, maxJumpMs, inOrder));
+        long longestStepMs = longestStep(stamps, count, maxJumpMs, inOrder);
+        checkRoom(count, 1 + stepsBetween(stamps, 0, count - 1, longestStepMs).count(), mostBytes);
+        List<Run> every = cut(stamps, count, longestStepMs);
         List<Run> runs = new ArrayList<>(every);
         // A few rows far ahead, after which the request went on without them, are from a wrong clock.
         while (runs.get(runs.size() - 1).from > lastHigh && runs.get(runs.size() - 1).rows < Outliers.LEAST_BACKERS) {
@@ -81,6 +92,27 @@ public record StampSummary(List<Run> runs, int tailRows, long tailMedian) {
                 .flatMapToLong(run -> LongStream.of(run.from, run.to))
                 .toArray();
         return new StampSummary(Stream.concat(largest.stream(), outline(others)).toList(), tail.length, median);
+    }
+
+    /** Such stamps need no sorting. */
+    static boolean isOneRun(LongSummaryStatistics all, long maxJumpMs) {
+        return all.getMax() - all.getMin() <= Math.min(NEAR_MS, maxJumpMs);
+    }
+
+    /** It sorts the tail. */
+    static StampSummary ofOneRun(LongSummaryStatistics all, long[] tail) {
+        Run run = new Run(all.getMin(), all.getMax(), (int) all.getCount());
+        return new StampSummary(List.of(run), tail.length, medianOf(tail, tail.length));
+    }
+
+    /** For sorting so many stamps, and weighing their runs. */
+    static void checkRoom(long stamps, long runs, long mostBytes) {
+        if (STAMP_BYTES * stamps + RUN_BYTES * runs > mostBytes) {
+            throw new MillraceException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "these " + stamps + " rows' times are so far apart that sorting them takes over " + (mostBytes >> 10)
+                            + " KiB; nothing was applied. Send them in smaller requests, oldest first");
+        }
     }
 
     /** The lower one. It sorts them. */
@@ -170,11 +202,16 @@ public record StampSummary(List<Run> runs, int tailRows, long tailMedian) {
 
     /** Those between two places that are longer than this, the shortest first. */
     private static long[] stepsOf(long[] sorted, int first, int last, long overMs) {
+        LongArrayList steps = new LongArrayList((int) stepsBetween(sorted, first, last, overMs).count());
+        stepsBetween(sorted, first, last, overMs).forEach(steps::add);
+        LongArrays.unstableSort(steps.elements());
+        return steps.elements();
+    }
+
+    private static LongStream stepsBetween(long[] sorted, int first, int last, long overMs) {
         return IntStream.range(first, last)
                 .mapToLong(at -> sorted[at + 1] - sorted[at])
-                .filter(stepMs -> stepMs > overMs)
-                .sorted()
-                .toArray();
+                .filter(stepMs -> stepMs > overMs);
     }
 
     private static List<Run> cut(long[] sorted, int count, long longestStepMs) {

@@ -210,7 +210,7 @@ class DataClockTest {
 
     private void send(LongStream stamps) {
         long[] all = stamps.map(stamp -> FIRST + stamp).toArray();
-        clock.observe(StampSummary.of(all, all.length, RULE.maxJumpMs()), now);
+        clock.observe(StampSummary.of(all, all.length, RULE.maxJumpMs(), Long.MAX_VALUE), now);
         pass(20);
         clock = new DataClock(RULE, clock.save(), clock.learnt());
     }

@@ -3,6 +3,7 @@ package dev.millrace.cluster.log;
 import dev.millrace.cluster.log.batches.BatchStore;
 import dev.millrace.cluster.log.batches.Copier;
 import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.LargeArrays;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.runtime.Messenger;
@@ -32,6 +33,7 @@ import dev.millrace.records.wire.Bytes;
 import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +51,11 @@ final class Intake {
     /** A request that only a hold has saved from being this late shows that a backlog is still landing. */
     private static final long BACKLOG_MS = 2_000;
 
+    /** For sorting a request's stamps, however small the heap is said to be. */
+    private static final long LEAST_SORTING_BYTES = 1 << 20;
+
+    private static final long LEAST_LONE_SORTING_BYTES = 16 << 20;
+
     private final Ticks ticks;
     private final BatchStore store;
     private final Copier copier;
@@ -61,6 +68,11 @@ final class Intake {
     private final ZeroBasedStreams zeroBased;
     private final StepRoom stepRoom;
     private final Rejections rejections;
+
+    /** What each parser may take to sort a request's stamps, and what one at a time may. */
+    private final long sortingBytes;
+
+    private final long loneSortingBytes;
     private long recordsEntered;
     private long recordsLate;
     private long requestsRefused;
@@ -85,6 +97,8 @@ final class Intake {
         this.packer = new Packer(environment, ticks, copier);
         this.memory = environment.memory().share(MemoryUse.INGEST);
         this.account = environment.memory();
+        sortingBytes = Math.max(LEAST_SORTING_BYTES, memory.limitBytes() / environment.cpuCount());
+        loneSortingBytes = Math.max(LEAST_LONE_SORTING_BYTES, account.heapBytes() / 5);
     }
 
     static MillraceException notJoined() {
@@ -214,7 +228,19 @@ final class Intake {
                     ? 0
                     : (long) content.length() << Integer.SIZE | Integer.toUnsignedLong(content.checksum());
             Stamps stamps = Stamps.of(stream.schema(), rows);
-            StampSummary summary = stamps == null ? null : stamps.summarize(now);
+            StampSummary summary;
+            try {
+                summary = stamps == null ? null : summarize(stamps, now, ticket.isSortedAlone);
+            } catch (MillraceException noRoom) {
+                return () -> {
+                    if (ticket.isSortedAlone) {
+                        ticket.fail(noRoom);
+                    } else {
+                        ticket.isSortedAlone = true;
+                        parsing.submitAlone(body.length(), () -> parseNow(stream, format, body, number, ticket, now, sendsStamps));
+                    }
+                };
+            }
             ProducerNumber sent = sendsStamps
                             && stamps != null
                             && summary != null
@@ -268,6 +294,22 @@ final class Intake {
         }
     }
 
+    private @Nullable StampSummary summarize(Stamps stamps, long now, boolean isAlone) {
+        if (!isAlone) {
+            return stamps.summarize(now, sortingBytes);
+        }
+        AtomicReference<@Nullable StampSummary> summary = new AtomicReference<>();
+        if (!LargeArrays.tryToRun(
+                "a request's stamps",
+                () -> account.freeHeap().spend(loneSortingBytes, () -> {
+                    summary.set(stamps.summarize(now, loneSortingBytes));
+                    return true;
+                }))) {
+            throw new MillraceException(ErrorCode.OVERLOADED, "this node has no memory to sort these rows' times; nothing was applied", 1000);
+        }
+        return summary.get();
+    }
+
     /** A body may be bad only because this node has yet to hear of a new column, or of a new stream of that name. */
     private void refuseUnlessChanged(
             StreamInfo stream, Consumer<StreamInfo> again, MillraceException badBody, Ticket ticket) {
@@ -292,6 +334,7 @@ final class Intake {
         private final MemoryAccount.Share.Holding memory = Intake.this.memory.newHolding();
         private final MemoryAccount.Share.Holding tableRoom =
                 account.share(MemoryUse.TABLES).newHolding();
+        private boolean isSortedAlone;
         private int streamId;
         private @Nullable Name rejectedStream;
         private @Nullable Stamps stamps;

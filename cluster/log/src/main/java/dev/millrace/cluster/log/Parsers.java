@@ -34,7 +34,15 @@ final class Parsers {
 
     /** Runs the task off the loop, and then what it gives on the loop. */
     void submit(int bytes, Supplier<Runnable> task) {
-        int queue = emptiest();
+        submitTo(emptiest(), bytes, task);
+    }
+
+    /** The same for a task that needs so much memory that no other such may run beside it. */
+    void submitAlone(int bytes, Supplier<Runnable> task) {
+        submitTo(queues.size() - 1, bytes, task);
+    }
+
+    private void submitTo(int queue, int bytes, Supplier<Runnable> task) {
         waitingBytes[queue] += bytes;
         StageDelay.Visit visit = delay.begin();
         queues.get(queue)
