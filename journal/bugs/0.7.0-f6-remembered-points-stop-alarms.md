@@ -6,7 +6,7 @@
 
 **Cause.** Remembered points and numbers were charged to the `catalog` share, which lowers the room of windows. Their own limits went by the whole heap, whatever else it held.
 
-**Fix.** They are in no share. The leader's `RepeatsRoom` gives them what all other state leaves on the fullest node, less a quarter of its windows, and has them forgotten when that shrinks.
+**Fix.** They are in no share. The leader's `RepeatsRoom` gives them two thirds of what all other state leaves on the fullest node, less a quarter of its windows, and has them forgotten when that shrinks.
 It uses the decisions that 0.6.0 has, so nothing in the log changes. Each kind keeps a floor of 2% of the heap, so that a greedy query cannot end all checking of repeats.
 
 | Also considered | Against it |

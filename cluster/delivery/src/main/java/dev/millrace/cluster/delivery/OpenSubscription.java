@@ -43,6 +43,7 @@ final class OpenSubscription implements Subscription {
     private final boolean hasCursorFromNow;
     private final Progress progress;
     private final AwaitedNames awaited;
+    private final long followingBytes;
 
     /** So many of the tracks follow the catalog, and have their legs. Progress stands still until all do. */
     private int begun;
@@ -61,7 +62,9 @@ final class OpenSubscription implements Subscription {
             ClusterView view,
             List<Start> starts,
             AwaitedNames awaited,
-            Subscriber subscriber) {
+            Subscriber subscriber,
+            long followingBytes) {
+        this.followingBytes = followingBytes;
         this.awaited = awaited;
         this.all = all;
         isForUser = subscriber.isUser();
@@ -154,6 +157,11 @@ final class OpenSubscription implements Subscription {
 
     List<Track> tracks() {
         return tracks;
+    }
+
+    /** What it takes of the {@link FollowingRoom}. */
+    long followingBytes() {
+        return followingBytes;
     }
 
     Set<String> awaitedKeys() {

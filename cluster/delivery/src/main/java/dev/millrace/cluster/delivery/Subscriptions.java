@@ -21,6 +21,7 @@ import dev.millrace.records.Limits;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -36,6 +37,9 @@ final class Subscriptions implements Ticks.Listener {
     /** A lone subscription may need this much whatever the share. Ended for it, a slow one would never get past a large window. */
     private static final long FEW_BYTES = 64 << 10;
 
+    /** A subscription that is offered is started within this time, if ever. */
+    private static final long START_MS = 1_000;
+
     private final Environment environment;
 
     private final Ticks ticks;
@@ -44,7 +48,9 @@ final class Subscriptions implements Ticks.Listener {
     private final StoredReader reader;
     private final Instalments instalments;
     private final MemoryAccount.Share memory;
+    private final FollowingRoom following;
     private final Set<OpenSubscription> open = new LinkedHashSet<>();
+    private final Set<OpenSubscription> reserved = new HashSet<>();
     private final CatalogFollower.Index followers = new CatalogFollower.Index();
     private final Set<OpenSubscription> unsettled = new LinkedHashSet<>();
     private final Set<OpenSubscription> awaiting = new LinkedHashSet<>();
@@ -71,6 +77,7 @@ final class Subscriptions implements Ticks.Listener {
         reader = new StoredReader(environment, messenger, view, feeds);
         instalments = new Instalments(environment);
         memory = environment.memory().share(MemoryUse.SUBSCRIBERS);
+        following = new FollowingRoom(environment.memory());
         beats = new Beats<>(environment.loop(), environment.clock(), this::beat);
         listening = new Listening(environment.clock());
         races = new Races(view.topology(), messenger.headway());
@@ -81,16 +88,22 @@ final class Subscriptions implements Ticks.Listener {
         AwaitedNames awaited = AwaitedNames.among(asked, view.catalog());
         List<Cursor> cursors = awaited.known();
         List<Start> starts;
+        long bytes;
         try {
             starts = Start.resolve(cursors, view);
+            bytes = subscriber.mayBeRefused() ? FollowingRoom.bytesOf(starts, awaited.forgotten().size()) : 0;
             if (subscriber.mayBeRefused()) {
-                checkRoomFor(starts.size() + awaited.forgotten().size());
+                checkRoomFor(starts.size() + awaited.forgotten().size(), bytes);
             }
         } catch (MillraceException e) {
             reply.completeExceptionally(e);
             return;
         }
-        OpenSubscription subscription = new OpenSubscription(this, environment, view, starts, awaited, subscriber);
+        OpenSubscription subscription = new OpenSubscription(this, environment, view, starts, awaited, subscriber, bytes);
+        // Until it is started, its room is only set aside, since whoever asked may have gone.
+        following.take(bytes);
+        var unused = reply.whenComplete((offered, refusal) -> environment.loop().execute(() -> environment.loop().schedule(START_MS, () -> release(subscription))));
+        reserved.add(subscription);
         Namesakes namesakes = new Namesakes(asked);
         instalments.run(
                 starts.size(),
@@ -152,6 +165,7 @@ final class Subscriptions implements Ticks.Listener {
         }
         lastTickTime = tick.time();
         shedIfSlow();
+        shedIfStateNeedsRoom();
         if (open.isEmpty()) {
             return;
         }
@@ -189,6 +203,7 @@ final class Subscriptions implements Ticks.Listener {
     }
 
     void add(OpenSubscription subscription) {
+        release(subscription);
         open.add(subscription);
         if (!subscription.awaitedKeys().isEmpty()) {
             awaiting.add(subscription);
@@ -283,7 +298,28 @@ final class Subscriptions implements Ticks.Listener {
                 RETRY_AFTER_MS));
     }
 
+    private void release(OpenSubscription subscription) {
+        if (reserved.remove(subscription)) {
+            following.take(-subscription.followingBytes());
+        }
+    }
+
+    /** The widest go first. */
+    private void shedIfStateNeedsRoom() {
+        if (following.isOverdrawn()) {
+            Iterator<OpenSubscription> widestFirst = open.stream()
+                    .filter(each -> each.followingBytes() > 0)
+                    .sorted(Comparator.comparingLong(OpenSubscription::followingBytes).reversed())
+                    .toList()
+                    .iterator();
+            while (following.isOverdrawn() && widestFirst.hasNext()) {
+                widestFirst.next().fail(following.refusal());
+            }
+        }
+    }
+
     private void count(OpenSubscription subscription, int step) {
+        following.take(step * subscription.followingBytes());
         if (subscription.isForUser()) {
             userCount += step;
             trackCount += (long) step
@@ -291,13 +327,15 @@ final class Subscriptions implements Ticks.Listener {
         }
     }
 
-    private void checkRoomFor(int names) {
+    private void checkRoomFor(int names, long bytes) {
         if (userCount >= Limits.SUBSCRIPTIONS_PER_NODE || trackCount + names > Limits.FOLLOWED_QUERIES_PER_NODE) {
             throw new MillraceException(
                     ErrorCode.OVERLOADED,
                     "a node serves at most " + Limits.SUBSCRIPTIONS_PER_NODE + " subscriptions, to "
                             + Limits.FOLLOWED_QUERIES_PER_NODE + " queries in all; use another node",
                     RETRY_AFTER_MS);
+        } else if (!following.hasRoomFor(bytes)) {
+            throw following.refusal();
         }
     }
 
@@ -324,6 +362,7 @@ final class Subscriptions implements Ticks.Listener {
     private boolean isHalfEmpty() {
         return 2 * userCount <= Limits.SUBSCRIPTIONS_PER_NODE
                 && 2 * trackCount <= Limits.FOLLOWED_QUERIES_PER_NODE
+                && following.isHalfEmpty()
                 && 2 * memory.usedBytes() <= memory.limitBytes();
     }
 

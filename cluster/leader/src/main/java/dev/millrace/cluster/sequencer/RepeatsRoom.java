@@ -11,7 +11,7 @@ import java.util.function.Supplier;
 
 /**
  * Bounds what voters remember in order to know a repeat: producers' numbers, and points of line protocol. Both can be forgotten with no
- * harm to a result, and a stopped query cannot go on. So they are in no share, and have only what all other state leaves on every node.
+ * harm to a result, and a stopped query cannot go on. So they are in no share, and have only a part of what all other state leaves on every node.
  */
 final class RepeatsRoom {
     private static final int MOST_HALVINGS = 6;
@@ -62,7 +62,7 @@ final class RepeatsRoom {
     private long spareBytes() {
         return claims.get().stream()
                 .filter(claim -> claim.roomBytes() > 0)
-                .mapToLong(WindowsClaim::spareBytes)
-                .reduce(WindowsClaim.of(memory).spareBytes(), Math::min);
+                .mapToLong(WindowsClaim::spareForRepeats)
+                .reduce(WindowsClaim.of(memory).spareForRepeats(), Math::min);
     }
 }

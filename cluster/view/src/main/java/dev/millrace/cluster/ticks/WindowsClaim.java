@@ -49,8 +49,18 @@ public record WindowsClaim(long windowsBytes, long roomBytes, long catalogBytes,
                         + " or give the nodes more memory. A small request that adds no key still gets in");
     }
 
+    /** For what is remembered of requests. */
+    public long spareForRepeats() {
+        return spareBytes() - spareForSubscribers();
+    }
+
+    /** For the queries that subscribers follow. */
+    public long spareForSubscribers() {
+        return spareBytes() / 3;
+    }
+
     /** What no state has, and the windows do not need in order to grow. */
-    public long spareBytes() {
+    private long spareBytes() {
         return Math.max(0, roomBytes - keptBytes());
     }
 
