@@ -71,7 +71,8 @@ class SubtotalsTest {
     @OwnHeap(mib = 128)
     void theCellsOfAWideStreamKeepWithinTheLimit() {
         for (int width : new int[] {8, 250}) {
-            List<String> columns = IntStream.range(0, width).mapToObj(i -> "c" + i).toList();
+            List<String> columns =
+                    IntStream.range(0, width).mapToObj(i -> "c" + i).toList();
             TestStream wide = TestStream.of(0, "k INT, " + String.join(" DOUBLE, ", columns) + " DOUBLE");
             List<String> functions = List.of("AVG", "MIN", "MAX", "STDDEV", "COUNT");
             List<Map<String, String>> contents = new ArrayList<>();
@@ -80,8 +81,14 @@ class SubtotalsTest {
                 graph.limitTo(new FoldLimits(16 << 20, false, 0, FoldLimits.UNTIMED, () -> false));
                 for (int id = 0; id < 80; id++) {
                     String function = functions.get(id % 5);
-                    String list = columns.stream().map(column -> "%s(%s) AS %2$s".formatted(function, column)).collect(Collectors.joining(", "));
-                    graph.add(wide.query(id, 0, 1, "SELECT " + list + SECOND + "WHERE k = " + 1000 * (id / 5) + " GROUP BY window_end"));
+                    String list = columns.stream()
+                            .map(column -> "%s(%s) AS %2$s".formatted(function, column))
+                            .collect(Collectors.joining(", "));
+                    graph.add(wide.query(
+                            id,
+                            0,
+                            1,
+                            "SELECT " + list + SECOND + "WHERE k = " + 1000 * (id / 5) + " GROUP BY window_end"));
                 }
                 MegaGraph.Fold fold = graph.open(Lane.WHOLE_SECONDS, NOW + 1000);
                 for (int first = 0; first < 16_000; first += batchRows) {
@@ -89,7 +96,8 @@ class SubtotalsTest {
                     Bytes batch = wide.encode(rows(batchRows, i -> new Object[] {offset + i, 1.5 * (offset + i)}));
                     graph.fold(new LoggedRows(0, wide.schema(), NOW, first, batch, new int[0]), List.of(fold));
                 }
-                contents.add(PartialContents.of(Lane.WHOLE_SECONDS, fold.finish().get(0)));
+                contents.add(
+                        PartialContents.of(Lane.WHOLE_SECONDS, fold.finish().get(0)));
                 assertThat(graph.retainedBytes()).isLessThan(12 << 20);
             }
             assertThat(contents.get(1)).isNotEmpty().isEqualTo(contents.get(0));

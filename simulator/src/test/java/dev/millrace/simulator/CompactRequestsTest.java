@@ -31,11 +31,14 @@ class CompactRequestsTest {
         long first = scene.await(scene.node(0).time()) - DAY_MS;
         Bytes body = body(ROWS, row -> first + row / ColumnBatch.MAX_ROWS);
 
-        List<CompletableFuture<Ack>> replies = IntStream.range(0, 6).mapToObj(each -> send(scene, body)).toList();
+        List<CompletableFuture<Ack>> replies =
+                IntStream.range(0, 6).mapToObj(each -> send(scene, body)).toList();
 
         assertThat(replies.stream().map(scene::await)).allMatch(ack -> ack.accepted() == ROWS);
         scene.world.runFor(1000);
-        assertThat(scene.await(send(scene, body(ROWS, row -> first + (row < 5000 ? -1 : 5000)))).late()).isEqualTo(5000);
+        assertThat(scene.await(send(scene, body(ROWS, row -> first + (row < 5000 ? -1 : 5000))))
+                        .late())
+                .isEqualTo(5000);
     }
 
     @Test
@@ -45,10 +48,12 @@ class CompactRequestsTest {
         long now = scene.await(scene.node(0).time());
         Bytes history = body(ROWS / 8, row -> now - DAY_MS + row / 4096 * 500);
 
-        List<CompletableFuture<Ack>> replies = IntStream.range(0, 6).mapToObj(each -> send(scene, history)).toList();
+        List<CompletableFuture<Ack>> replies =
+                IntStream.range(0, 6).mapToObj(each -> send(scene, history)).toList();
 
         assertThat(replies.stream().map(scene::await)).allMatch(ack -> ack.accepted() == ROWS / 8);
-        for (Bytes tooMuch : List.of(body(ROWS, row -> now - DAY_MS + row / 4096 * 500), body(400_000, row -> now - 2000 * row))) {
+        for (Bytes tooMuch :
+                List.of(body(ROWS, row -> now - DAY_MS + row / 4096 * 500), body(400_000, row -> now - 2000 * row))) {
             Throwable refusal = scene.await(send(scene, tooMuch).handle((ack, error) -> error));
             assertThat(refusal)
                     .hasFieldOrPropertyWithValue("code", ErrorCode.LIMIT_EXCEEDED)
@@ -70,15 +75,17 @@ class CompactRequestsTest {
     }
 
     private static void sendUntilDone(Scene scene, Bytes body, CompletableFuture<Ack> reply) {
-        var unused = scene.node(0).ingest("pulses", RecordFormat.BINARY, body, null).whenComplete((ack, error) -> {
-            if (error == null) {
-                reply.complete(ack);
-            } else if (error instanceof MillraceException refusal && refusal.code() == ErrorCode.OVERLOADED) {
-                scene.world.after(200, () -> sendUntilDone(scene, body, reply));
-            } else {
-                reply.completeExceptionally(error);
-            }
-        });
+        var unused = scene.node(0)
+                .ingest("pulses", RecordFormat.BINARY, body, null)
+                .whenComplete((ack, error) -> {
+                    if (error == null) {
+                        reply.complete(ack);
+                    } else if (error instanceof MillraceException refusal && refusal.code() == ErrorCode.OVERLOADED) {
+                        scene.world.after(200, () -> sendUntilDone(scene, body, reply));
+                    } else {
+                        reply.completeExceptionally(error);
+                    }
+                });
     }
 
     private static Bytes body(int rows, LongUnaryOperator stampOf) {

@@ -41,7 +41,10 @@ class FollowedQueriesTest {
 
             assertThat(liveBytes() - before).isBetween(ROOM_BYTES / 2, ROOM_BYTES * 11 / 10);
             assertThat(started.size() + refusals.size()).isEqualTo(crowd[2]);
-            assertThat(refusals).isNotEmpty().allSatisfy(refusal -> assertThat(refusal).hasFieldOrPropertyWithValue("code", ErrorCode.OVERLOADED));
+            assertThat(refusals)
+                    .isNotEmpty()
+                    .allSatisfy(
+                            refusal -> assertThat(refusal).hasFieldOrPropertyWithValue("code", ErrorCode.OVERLOADED));
             assertThat(endings).isEmpty();
             cancelAll();
         }
@@ -58,7 +61,9 @@ class FollowedQueriesTest {
         windows.take(windows.limitBytes() * 4 / 5);
         scene.world.runFor(1000);
 
-        assertThat(endings).hasSizeBetween(1, wide - 1).allMatch(line -> line.error().code() == ErrorCode.OVERLOADED);
+        assertThat(endings)
+                .hasSizeBetween(1, wide - 1)
+                .allMatch(line -> line.error().code() == ErrorCode.OVERLOADED);
         cancelAll();
         subscribe(0, 6000, 1);
         assertThat(started).hasSize(1);
@@ -79,7 +84,12 @@ class FollowedQueriesTest {
         scene.sql(
                 0,
                 "CREATE STREAM m (id BIGINT, ts TIMESTAMP, WATERMARK FOR ts AS accepted_at - INTERVAL '1' SECOND);"
-                        + LargeStateTest.each(from, to, n -> "CREATE QUERY query_%d AS SELECT COUNT(*) FROM TUMBLE(m, %s, INTERVAL '1' SECOND) WHERE id = %1$d GROUP BY window_end;".formatted(n, time)));
+                        + LargeStateTest.each(
+                                from,
+                                to,
+                                n ->
+                                        "CREATE QUERY query_%d AS SELECT COUNT(*) FROM TUMBLE(m, %s, INTERVAL '1' SECOND) WHERE id = %1$d GROUP BY window_end;"
+                                                .formatted(n, time)));
         scene.world.runFor(3000);
     }
 
@@ -99,9 +109,14 @@ class FollowedQueriesTest {
     }
 
     private CompletableFuture<Subscription> ask(int from, int to) {
-        List<Cursor> cursors = IntStream.range(from, to).mapToObj(n -> new Cursor("query_" + n, 0L)).toList();
+        List<Cursor> cursors = IntStream.range(from, to)
+                .mapToObj(n -> new Cursor("query_" + n, 0L))
+                .toList();
         return scene.node(0).subscribe(cursors, (lines, sent) -> {
-            lines.stream().filter(ResultLine.Failed.class::isInstance).map(ResultLine.Failed.class::cast).forEach(endings::add);
+            lines.stream()
+                    .filter(ResultLine.Failed.class::isInstance)
+                    .map(ResultLine.Failed.class::cast)
+                    .forEach(endings::add);
             sent.run();
         });
     }

@@ -8,7 +8,7 @@ import dev.millrace.records.Schema;
 import dev.millrace.records.encoding.RowsReader;
 import java.util.function.BinaryOperator;
 
-/** Cuts parts into requests. Until level 10, a query on measured time has room for only so much history at once, so each that is refused halves them. */
+/** Cuts parts into requests. A node has room to sort only so much history at once, so each that is refused halves them. */
 final class Pieces {
     private final boolean mayBeHistory;
     private int requestRows = Integer.MAX_VALUE;

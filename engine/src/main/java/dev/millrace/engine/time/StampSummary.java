@@ -110,7 +110,8 @@ public record StampSummary(List<Run> runs, int tailRows, long tailMedian) {
         if (STAMP_BYTES * stamps + RUN_BYTES * runs > mostBytes) {
             throw new MillraceException(
                     ErrorCode.LIMIT_EXCEEDED,
-                    "these " + stamps + " rows' times are so far apart that sorting them takes over " + (mostBytes >> 10)
+                    "these " + stamps + " rows' times are so far apart that sorting them takes over "
+                            + (mostBytes >> 10)
                             + " KiB; nothing was applied. Send them in smaller requests, oldest first");
         }
     }
@@ -202,7 +203,8 @@ public record StampSummary(List<Run> runs, int tailRows, long tailMedian) {
 
     /** Those between two places that are longer than this, the shortest first. */
     private static long[] stepsOf(long[] sorted, int first, int last, long overMs) {
-        LongArrayList steps = new LongArrayList((int) stepsBetween(sorted, first, last, overMs).count());
+        LongArrayList steps = new LongArrayList(
+                (int) stepsBetween(sorted, first, last, overMs).count());
         stepsBetween(sorted, first, last, overMs).forEach(steps::add);
         LongArrays.unstableSort(steps.elements());
         return steps.elements();

@@ -116,9 +116,7 @@ public final class Stamps {
 
     /** How far the rows from this stamp on are below the watermark, if they are. */
     public LongStream lateByMs(long first, long watermark) {
-        return stream()
-                .filter(stamp -> stamp >= first && stamp < watermark)
-                .map(stamp -> watermark - stamp);
+        return stream().filter(stamp -> stamp >= first && stamp < watermark).map(stamp -> watermark - stamp);
     }
 
     /** The stamps from this one on that are not too far ahead. */
@@ -163,7 +161,9 @@ public final class Stamps {
                 }
             }
         }
-        StampSummary summary = plausible.getCount() == 0 ? null : summarize(plausible, stamp -> !rule.isLate(stamp, now, 0), mostBytes);
+        StampSummary summary = plausible.getCount() == 0
+                ? null
+                : summarize(plausible, stamp -> !rule.isLate(stamp, now, 0), mostBytes);
         return early.getCount() == 0 ? summary : StampSummary.noting(early.getMin(), early.getMax(), summary);
     }
 
@@ -188,7 +188,8 @@ public final class Stamps {
                     newer.add(block.stamps[row]);
                 }
             }
-            newer.addElements(newer.size(), tail.elements(), 0, Math.min(tail.size(), DataClock.WITNESSES - newer.size()));
+            newer.addElements(
+                    newer.size(), tail.elements(), 0, Math.min(tail.size(), DataClock.WITNESSES - newer.size()));
             tail = newer;
         }
         return tail.toLongArray();

@@ -91,7 +91,9 @@ final class Subscriptions implements Ticks.Listener {
         long bytes;
         try {
             starts = Start.resolve(cursors, view);
-            bytes = subscriber.mayBeRefused() ? FollowingRoom.bytesOf(starts, awaited.forgotten().size()) : 0;
+            bytes = subscriber.mayBeRefused()
+                    ? FollowingRoom.bytesOf(starts, awaited.forgotten().size())
+                    : 0;
             if (subscriber.mayBeRefused()) {
                 checkRoomFor(starts.size() + awaited.forgotten().size(), bytes);
             }
@@ -99,10 +101,12 @@ final class Subscriptions implements Ticks.Listener {
             reply.completeExceptionally(e);
             return;
         }
-        OpenSubscription subscription = new OpenSubscription(this, environment, view, starts, awaited, subscriber, bytes);
+        OpenSubscription subscription =
+                new OpenSubscription(this, environment, view, starts, awaited, subscriber, bytes);
         // Until it is started, its room is only set aside, since whoever asked may have gone.
         following.take(bytes);
-        var unused = reply.whenComplete((offered, refusal) -> environment.loop().execute(() -> environment.loop().schedule(START_MS, () -> release(subscription))));
+        var unused = reply.whenComplete((offered, refusal) ->
+                environment.loop().execute(() -> environment.loop().schedule(START_MS, () -> release(subscription))));
         reserved.add(subscription);
         Namesakes namesakes = new Namesakes(asked);
         instalments.run(
@@ -309,7 +313,8 @@ final class Subscriptions implements Ticks.Listener {
         if (following.isOverdrawn()) {
             Iterator<OpenSubscription> widestFirst = open.stream()
                     .filter(each -> each.followingBytes() > 0)
-                    .sorted(Comparator.comparingLong(OpenSubscription::followingBytes).reversed())
+                    .sorted(Comparator.comparingLong(OpenSubscription::followingBytes)
+                            .reversed())
                     .toList()
                     .iterator();
             while (following.isOverdrawn() && widestFirst.hasNext()) {

@@ -237,7 +237,8 @@ final class Intake {
                         ticket.fail(noRoom);
                     } else {
                         ticket.isSortedAlone = true;
-                        parsing.submitAlone(body.length(), () -> parseNow(stream, format, body, number, ticket, now, sendsStamps));
+                        parsing.submitAlone(
+                                body.length(), () -> parseNow(stream, format, body, number, ticket, now, sendsStamps));
                     }
                 };
             }
@@ -305,7 +306,10 @@ final class Intake {
                     summary.set(stamps.summarize(now, loneSortingBytes));
                     return true;
                 }))) {
-            throw new MillraceException(ErrorCode.OVERLOADED, "this node has no memory to sort these rows' times; nothing was applied", 1000);
+            throw new MillraceException(
+                    ErrorCode.OVERLOADED,
+                    "this node has no memory to sort these rows' times; nothing was applied",
+                    1000);
         }
         return summary.get();
     }
