@@ -1,5 +1,8 @@
 package dev.millrace.cli;
 
+import org.postgresql.util.ServerErrorMessage;
+import org.postgresql.util.PSQLException;
+import org.postgresql.PGStatement;
 import static dev.millrace.cli.PostgresCluster.assertRefused;
 import static dev.millrace.cli.PostgresCluster.execute;
 import static dev.millrace.cli.PostgresCluster.rows;
@@ -267,6 +270,34 @@ class PostgresClientsTest {
             execute(jdbc, "DROP QUERY r_q; CREATE QUERY r_q AS SELECT 'newer' AS x, k FROM r");
             assertThat(rows(select.executeQuery())).isEmpty();
             assertThat(select.getWarnings().getMessage()).contains("had other columns");
+        }
+    }
+
+    @Test
+    void aDriverPreparesAStarAgainOnceItsTableHasGainedAColumn() throws Exception {
+        execute(jdbc, "CREATE TABLE wider (k INT PRIMARY KEY); INSERT INTO wider VALUES (1)");
+        try (PreparedStatement star = jdbc.prepareStatement("SELECT * FROM wider")) {
+            star.unwrap(PGStatement.class).setPrepareThreshold(1);
+            star.executeQuery().close();
+            try (Connection other = cluster.connect(1, "", "")) {
+                execute(other, "ALTER TABLE wider ADD COLUMN kva DOUBLE");
+            }
+            ServerErrorMessage changed = null;
+            jdbc.setAutoCommit(false);
+            execute(jdbc, "SELECT 1");
+            try {
+                star.executeQuery().close();
+            } catch (PSQLException refusal) {
+                changed = refusal.getServerErrorMessage();
+            }
+            jdbc.rollback();
+
+            assertThat(changed)
+                    .extracting(ServerErrorMessage::getSQLState, ServerErrorMessage::getRoutine)
+                    .containsExactly("0A000", "RevalidateCachedQuery");
+            try (ResultSet again = star.executeQuery()) {
+                assertThat(again.getMetaData().getColumnCount()).isEqualTo(2);
+            }
         }
     }
 

@@ -139,11 +139,12 @@ public record RegisteredQuery(
         return storedPlan().plan();
     }
 
-    /** For the key of each table that it joins, the version of the schema that it was planned on. */
+    /** For the key of each table that its text joins, the version of the schema that it was planned on. */
     public Map<String, Integer> tableVersions() {
         NotedPlan noted = NotedPlan.decode(encodedPlan);
         Map<String, Integer> versions = new TreeMap<>();
         Joins.tablesOf(noted.plan().plan()).forEach(table -> versions.put(table, noted.versionOf(table)));
+        noted.altered().forEach(table -> versions.put(table.key(), table.version()));
         return versions;
     }
 

@@ -274,6 +274,34 @@ class ChangingTablesTest {
                 .hasMessageContaining("its columns cannot be changed");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"TABLE t", "STREAM s"})
+    void statementsAndAnExportCanBeRepeatedAfterAStarHasGainedAColumn(String altered) {
+        String setUp = "CREATE QUERY every AS SELECT * FROM s JOIN t USING (id); CREATE QUERY over AS SELECT id FROM every WHERE feeder > 1;";
+        scene.sql(0, setUp);
+        scene.sql(0, "ALTER " + altered + " ADD COLUMN site VARCHAR");
+        String exported = export(scene);
+        scene.sql(1, setUp + exported);
+
+        assertThat(export(scene)).isEqualTo(exported);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", ADD})
+    void anExportPutsAnAlarmBeforeTheLaterColumnsOfATableThatItDoesNotUse(String earlier) {
+        scene.sql(0, earlier + "CREATE STREAM r (id BIGINT, voltage DOUBLE)");
+        scene.sql(0, "ALTER STREAM r ADD COLUMN kw DOUBLE; ALTER STREAM r ADD COLUMN a INT; ALTER STREAM r ADD COLUMN b INT");
+        scene.sql(0, "CREATE ALARM sag ON r LEFT JOIN t USING (id) PER id RAISE WHEN voltage < 207");
+        scene.sql(0, "ALTER TABLE t ADD COLUMN voltage DOUBLE");
+        String exported = export(scene);
+        scene.sql(0, "APPLY PRUNE;" + exported);
+
+        Scene other = new Scene(1, "SELECT id FROM s");
+        other.sql(0, "DROP STREAM s CASCADE");
+        other.sql(0, exported);
+        assertThat(export(other)).isEqualTo(exported).isEqualTo(export(scene));
+    }
+
     private static String export(Scene of) {
         return of.rows(0, "SHOW CREATE ALL").stream()
                 .map(row -> row.get(0) + "\n")

@@ -1,5 +1,6 @@
 package dev.millrace.sql;
 
+import java.util.function.Predicate;
 import dev.millrace.records.Name;
 import dev.millrace.records.Priority;
 import dev.millrace.records.Schema;
@@ -119,12 +120,13 @@ public sealed interface Statement
             return new StoredPlan(plan, flavours, absentInputs);
         }
 
-        public NotedPlan noted() {
+        /** @param isToNote whether a table that has gained no column is noted all the same, by its key */
+        public NotedPlan noted(Predicate<String> isToNote) {
             return new NotedPlan(
                     stored(),
                     labels,
                     tables.stream()
-                            .filter(table -> table.schema().version() > 0)
+                            .filter(table -> table.schema().version() > 0 || isToNote.test(table.name().key()))
                             .map(table -> new NotedPlan.AlteredTable(
                                     table.name().key(), table.schema().version()))
                             .distinct()

@@ -92,13 +92,13 @@ final class SinkSqlTest {
     void labelsAreStoredAfterThePlanWhichIsTheSameWithoutThem() {
         Statement.CreateQuery alarm = (Statement.CreateQuery)
                 compile(ALARM.formatted("' team = a=b c,At=1'")).get(1);
-        byte[] stored = alarm.noted().encode();
+        byte[] stored = alarm.noted(table -> false).encode();
         assertThat(NotedPlan.decode(
                                 NotedPlan.decode(stored).withBare(alarm.plan()).encode())
                         .labels())
                 .containsExactly(new AlarmLabel("At", "1"), new AlarmLabel("team", "a=b c"));
         assertThat(StoredPlan.decode(stored)).isEqualTo(alarm.stored());
-        assertThat(alarm.withOptions(0, List.of()).noted().encode())
+        assertThat(alarm.withOptions(0, List.of()).noted(table -> false).encode())
                 .isEqualTo(alarm.stored().encode());
         assertThatThrownBy(() ->
                         compile("CREATE STREAM s (m INT); CREATE QUERY q WITH (labels = 'a=1') AS SELECT m FROM s"))

@@ -1,5 +1,7 @@
 package dev.millrace.cluster.definitions;
 
+import dev.millrace.engine.time.rules.Level10;
+import dev.millrace.engine.table.Joins;
 import dev.millrace.cluster.view.ApplyPlan;
 import dev.millrace.cluster.view.Backfill;
 import dev.millrace.cluster.view.ClusterView;
@@ -35,8 +37,11 @@ final class Definitions {
 
     private final @Nullable ApplyPlan applied;
 
+    private final boolean notesUnusedTables;
+
     /** @param applied null unless the statements are those of an APPLY */
-    Definitions(@Nullable ApplyPlan applied) {
+    Definitions(@Nullable ApplyPlan applied, int level) {
+        notesUnusedTables = level >= Level10.UNUSED_TABLES_ARE_NOTED.edition().level();
         this.applied = applied;
     }
 
@@ -144,7 +149,7 @@ final class Definitions {
                 checksumOf(query.schema()),
                 Lane.of(plan),
                 Engine.partitionOf(plan, ClusterView.PARTITIONS),
-                query.noted().encode(),
+                query.noted(table -> notesUnusedTables && !Joins.tablesOf(plan).contains(table)).encode(),
                 query.columnNames(),
                 Cadence.of(plan).sizeMs(),
                 Timing.of(plan).watermark() != null,

@@ -400,7 +400,7 @@ final class QueryDifference {
                         .map(reader -> reader.name().key())
                         .anyMatch(reader -> !pruned.contains(reader) && !pending.containsKey(reader));
         StreamInfo stream = deployed.stream(create.stream().key());
-        List<Definition> definitions = new Definitions(null).take(create);
+        List<Definition> definitions = new Definitions(null, deployed.known.level()).take(create);
         Replacement replacement = new Replacement(
                 running,
                 (Definition.OfQuery) definitions.get(definitions.size() - 1),

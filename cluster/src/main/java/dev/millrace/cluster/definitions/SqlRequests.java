@@ -175,7 +175,7 @@ public final class SqlRequests {
     /** Safe on any thread. Gives what is left to do on the loop. */
     private Runnable compileNow(Request request, long id, Known known, boolean viewIsFresh) {
         List<Statement> statements;
-        Definitions defined = new Definitions(request.plan());
+        Definitions defined = new Definitions(request.plan(), known.level());
         try {
             statements = SqlCompiler.compile(
                     request.text(), known::stream, known::results, known, whileThereIsRoom(request, defined));

@@ -62,8 +62,8 @@ final class Prepared {
     /** A client need not ask for the columns again, and would misread rows that had others. */
     void checkColumns(List<Field> now) {
         if (columns != null && !columns.equals(now)) {
-            throw SqlState.INVALID_SQL_STATEMENT_NAME.because(
-                    "the columns of this prepared statement have changed; prepare it again");
+            throw SqlState.CACHED_PLAN_CHANGED.because(
+                    "cached plan must not change result type: the columns of this prepared statement have changed; prepare it again");
         }
         columns = now;
     }

@@ -9,7 +9,7 @@ import java.util.List;
  * A stored plan, with what level 9 keeps beside it. With none of that, its bytes are the plan's own.
  *
  * @param labels only an alarm has any
- * @param altered those of its tables that had gained a column when it was planned
+ * @param altered those of its tables that had gained a column when it was planned. From level 10, also those that its text names and its plan does not use
  */
 public record NotedPlan(
         StoredPlan plan,

@@ -317,7 +317,10 @@ public final class RequestPlanner {
                     "queries in a request with a backfill",
                     statement.start);
         }
-        resultsByKey.put(name.key(), query::results);
+        // A repeat leaves the running query its columns, though its text may mean more by now.
+        if (replaces || isDropped(name) || resultsOf(name) == null) {
+            resultsByKey.put(name.key(), query::results);
+        }
         return query.withOptions(backfillMs, LabelPlanner.plan(options, query));
     }
 

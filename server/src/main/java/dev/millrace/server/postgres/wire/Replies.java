@@ -197,6 +197,9 @@ public final class Replies {
         message(type, () -> {
             Stream.of("S" + severity, "V" + severity, "C" + state.code(), "M" + message)
                     .forEach(this::text);
+            if (state == SqlState.CACHED_PLAN_CHANGED) {
+                text("RRevalidateCachedQuery");
+            }
             out.writeByte(0);
         });
     }

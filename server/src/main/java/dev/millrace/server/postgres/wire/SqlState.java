@@ -7,6 +7,8 @@ public enum SqlState {
     SUCCESSFUL_COMPLETION("00000"),
     PROTOCOL_VIOLATION("08P01"),
     FEATURE_NOT_SUPPORTED("0A000"),
+    /** Drivers know it by the routine that reports it, and then prepare the statement again. */
+    CACHED_PLAN_CHANGED("0A000"),
     DATETIME_FIELD_OVERFLOW("22008"),
     CHARACTER_NOT_IN_REPERTOIRE("22021"),
     INVALID_PARAMETER_VALUE("22023"),
