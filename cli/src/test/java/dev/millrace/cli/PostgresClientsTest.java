@@ -1,8 +1,5 @@
 package dev.millrace.cli;
 
-import org.postgresql.util.ServerErrorMessage;
-import org.postgresql.util.PSQLException;
-import org.postgresql.PGStatement;
 import static dev.millrace.cli.PostgresCluster.assertRefused;
 import static dev.millrace.cli.PostgresCluster.execute;
 import static dev.millrace.cli.PostgresCluster.rows;
@@ -36,6 +33,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.PGStatement;
+import org.postgresql.util.PSQLException;
+import org.postgresql.util.ServerErrorMessage;
 
 /** The real psql and JDBC driver, against three real nodes. Records enter at one node, and are read at another. */
 @Timeout(300)

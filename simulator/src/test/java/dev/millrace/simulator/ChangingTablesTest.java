@@ -277,7 +277,8 @@ class ChangingTablesTest {
     @ParameterizedTest
     @ValueSource(strings = {"TABLE t", "STREAM s"})
     void statementsAndAnExportCanBeRepeatedAfterAStarHasGainedAColumn(String altered) {
-        String setUp = "CREATE QUERY every AS SELECT * FROM s JOIN t USING (id); CREATE QUERY over AS SELECT id FROM every WHERE feeder > 1;";
+        String setUp =
+                "CREATE QUERY every AS SELECT * FROM s JOIN t USING (id); CREATE QUERY over AS SELECT id FROM every WHERE feeder > 1;";
         scene.sql(0, setUp);
         scene.sql(0, "ALTER " + altered + " ADD COLUMN site VARCHAR");
         String exported = export(scene);
@@ -290,7 +291,9 @@ class ChangingTablesTest {
     @ValueSource(strings = {"", ADD})
     void anExportPutsAnAlarmBeforeTheLaterColumnsOfATableThatItDoesNotUse(String earlier) {
         scene.sql(0, earlier + "CREATE STREAM r (id BIGINT, voltage DOUBLE)");
-        scene.sql(0, "ALTER STREAM r ADD COLUMN kw DOUBLE; ALTER STREAM r ADD COLUMN a INT; ALTER STREAM r ADD COLUMN b INT");
+        scene.sql(
+                0,
+                "ALTER STREAM r ADD COLUMN kw DOUBLE; ALTER STREAM r ADD COLUMN a INT; ALTER STREAM r ADD COLUMN b INT");
         scene.sql(0, "CREATE ALARM sag ON r LEFT JOIN t USING (id) PER id RAISE WHEN voltage < 207");
         scene.sql(0, "ALTER TABLE t ADD COLUMN voltage DOUBLE");
         String exported = export(scene);

@@ -1,6 +1,5 @@
 package dev.millrace.sql;
 
-import java.util.function.Predicate;
 import dev.millrace.records.Name;
 import dev.millrace.records.Priority;
 import dev.millrace.records.Schema;
@@ -18,6 +17,7 @@ import dev.millrace.sql.plan.SinkTarget;
 import dev.millrace.sql.plan.StoredPlan;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -126,7 +126,8 @@ public sealed interface Statement
                     stored(),
                     labels,
                     tables.stream()
-                            .filter(table -> table.schema().version() > 0 || isToNote.test(table.name().key()))
+                            .filter(table -> table.schema().version() > 0
+                                    || isToNote.test(table.name().key()))
                             .map(table -> new NotedPlan.AlteredTable(
                                     table.name().key(), table.schema().version()))
                             .distinct()

@@ -1,7 +1,5 @@
 package dev.millrace.cluster.definitions;
 
-import dev.millrace.engine.time.rules.Level10;
-import dev.millrace.engine.table.Joins;
 import dev.millrace.cluster.view.ApplyPlan;
 import dev.millrace.cluster.view.Backfill;
 import dev.millrace.cluster.view.ClusterView;
@@ -9,6 +7,8 @@ import dev.millrace.cluster.view.Definition;
 import dev.millrace.cluster.view.Footing;
 import dev.millrace.engine.Engine;
 import dev.millrace.engine.Lane;
+import dev.millrace.engine.table.Joins;
+import dev.millrace.engine.time.rules.Level10;
 import dev.millrace.records.Name;
 import dev.millrace.records.Schema;
 import dev.millrace.sql.Statement;
@@ -149,7 +149,8 @@ final class Definitions {
                 checksumOf(query.schema()),
                 Lane.of(plan),
                 Engine.partitionOf(plan, ClusterView.PARTITIONS),
-                query.noted(table -> notesUnusedTables && !Joins.tablesOf(plan).contains(table)).encode(),
+                query.noted(table -> notesUnusedTables && !Joins.tablesOf(plan).contains(table))
+                        .encode(),
                 query.columnNames(),
                 Cadence.of(plan).sizeMs(),
                 Timing.of(plan).watermark() != null,

@@ -32,7 +32,7 @@ final class RaftFiles {
 
     private static final Codec<Writes> WRITES = Codec.of(Writes.class);
 
-    sealed interface Write permits Ballot, Put, Clear, Completeness {}
+    sealed interface Write permits Ballot, Put, Clear, Completeness, Stopped {}
 
     record Ballot(int term, @Nullable Seat votedFor) implements Write {}
 
@@ -45,16 +45,20 @@ final class RaftFiles {
     /** Whether the log has all that this seat ever acknowledged, as far as a disk can know. See {@link VoteGate}. */
     record Completeness(boolean complete) implements Write {}
 
+    /** The last write of a start that was stopped in order, with a log that was complete. Only from level 10. See {@link Vouching}. */
+    record Stopped(long start) implements Write {}
+
     record Writes(List<Write> writes) {}
 
-    /** If the files are damaged, the entries are left out. */
+    /** If the files are damaged, the entries are left out. {@code stopped} is null unless that is the last write. */
     record Contents(
             Ballot ballot,
             LoadedSnapshot snapshot,
             List<Entry> entries,
             boolean damaged,
             boolean complete,
-            boolean restored) {}
+            boolean restored,
+            @Nullable Stopped stopped) {}
 
     private final Disk disk;
     private final DiskAccount account;
@@ -63,6 +67,7 @@ final class RaftFiles {
     private final Map<Integer, Long> highestIndexBySegment = new HashMap<>();
     private Ballot ballot = new Ballot(0, null);
     private boolean complete;
+    private @Nullable Stopped stopped;
     private @Nullable Contents contents;
 
     /** Put off until the first write, so that a voter which is kept from starting leaves the evidence alone. */
@@ -104,7 +109,7 @@ final class RaftFiles {
         boolean damaged = !intact || (!tail.isEmpty() && tail.get(0).index() != snapshot.index() + 1);
         needsRepair = damaged || (tail.isEmpty() && !entries.isEmpty());
         complete &= !damaged;
-        contents = new Contents(ballot, loaded, damaged ? List.of() : tail, damaged, complete, restored);
+        contents = new Contents(ballot, loaded, damaged ? List.of() : tail, damaged, complete, restored, stopped);
     }
 
     static boolean exist(Disk disk) {
@@ -249,6 +254,7 @@ final class RaftFiles {
     }
 
     private void note(int segment, Write write) {
+        stopped = write instanceof Stopped last ? last : null;
         if (write instanceof Ballot newBallot) {
             ballot = newBallot;
         } else if (write instanceof Completeness completeness) {

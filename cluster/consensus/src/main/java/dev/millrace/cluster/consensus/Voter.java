@@ -78,6 +78,7 @@ final class Voter {
     private final Elections elections;
     private final RaftScrubber scrubber;
     private final SnapshotFetcher fetcher;
+    private final @Nullable Vouching vouching;
     private @Nullable Leadership leadership;
     private @Nullable String announcedLeader;
     private @Nullable Members committed;
@@ -114,6 +115,25 @@ final class Voter {
         elections = new Elections(host, node, gate, clock, storage, this::lead);
         scrubber = new RaftScrubber(host, identity, storage, executor, this::takeSnapshot);
         fetcher = new SnapshotFetcher(host, this::onSnapshotOffer);
+        RaftFiles.Stopped stopped = stored.restored() && stored.complete() ? stored.stopped() : null;
+        vouching = stopped == null
+                ? null
+                : new Vouching(
+                        host.messenger(),
+                        stopped.start(),
+                        host.peers().ownStart(),
+                        latest().roster(),
+                        this::onVouchedFor);
+    }
+
+    private void onVouchedFor() {
+        LOG.info("The files in raft/ look like a copy, but other voters vouch that they are the newest");
+        markComplete();
+    }
+
+    boolean vouchesFor(String voter, Vouching.VouchWanted question) {
+        return latest().roster().index() == question.rosterIndex()
+                && host.peers().areLastStarts(voter, question.stoppedStart(), question.start());
     }
 
     void start() {
@@ -128,9 +148,13 @@ final class Voter {
         scrubber.start();
     }
 
-    void close() {
+    /** @param isLastOfStart whether this start will never take part again, and its log is to say so */
+    void close(boolean isLastOfStart) {
         executor.close();
-        storage.close();
+        storage.close(
+                isLastOfStart && gate.isOpen()
+                        ? new RaftFiles.Stopped(host.peers().ownStart())
+                        : null);
         fetcher.close();
         host.state().read(new ByteReader(Bytes.EMPTY)).install();
         host.state().onLeaderChanged();
@@ -214,6 +238,9 @@ final class Voter {
 
     void hear(String from, ClusterKnowledge theirs, boolean isFresh) {
         gate.hear(from, theirs, isFresh);
+        if (vouching != null && isFresh && storage.isRestored()) {
+            vouching.ask(from);
+        }
         introduceIfDue();
     }
 
@@ -380,7 +407,7 @@ final class Voter {
     }
 
     private void introduceIfDue() {
-        if (gate.isIntroduced()) {
+        if (gate.isIntroduced() || (vouching != null && vouching.awaitsAnAnswer())) {
             return;
         }
         ClusterKnowledge mine = standing();
