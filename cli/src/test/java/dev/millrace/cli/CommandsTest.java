@@ -137,7 +137,11 @@ class CommandsTest {
         Path none = Files.writeString(dir.resolve("none.csv"), "");
         assertThat(run("ingest", url, "sites", none.toString(), "--replace").err())
                 .contains("is empty");
-        succeed("ingest", url, "sites", Files.writeString(none, "k,site\n").toString(), "--replace");
+        assertThat(run("ingest", url, "sites", Files.writeString(none, "k,site").toString(), "--replace")
+                        .err())
+                .contains("names all of the table's columns");
+        assertThat(succeed("table", url, "sites")).isNotBlank();
+        succeed("ingest", url, "sites", Files.writeString(none, "k,site,kva\n").toString(), "--replace");
         assertThat(succeed("table", url, "sites")).isBlank();
     }
 

@@ -120,7 +120,7 @@ public sealed interface Statement
             return new StoredPlan(plan, flavours, absentInputs);
         }
 
-        /** @param isToNote whether a table that has gained no column is noted all the same, by its key */
+        /** A table that has gained no column is noted only if its key passes the test. */
         public NotedPlan noted(Predicate<String> isToNote) {
             return new NotedPlan(
                     stored(),
