@@ -20,12 +20,16 @@ final class Alertmanager implements AutoCloseable {
     private final Process process;
 
     Alertmanager(Path dir, Receiver pager) throws IOException {
+        this(dir, pager, true);
+    }
+
+    Alertmanager(Path dir, Receiver pager, boolean sendsResolved) throws IOException {
         Path config = Files.writeString(dir.resolve("alertmanager.yml"), """
                 route: {receiver: pager, group_by: [alertname], group_wait: 0s, group_interval: 1s}
                 receivers:
                   - name: pager
-                    webhook_configs: [{url: "%s", send_resolved: true}]
-                """.formatted(pager.url()));
+                    webhook_configs: [{url: "%s", send_resolved: %s}]
+                """.formatted(pager.url(), sendsResolved));
         process = new ProcessBuilder(
                         PROGRAM,
                         "--config.file=" + config,

@@ -30,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sinks on real nodes, to a webhook and to a real Alertmanager. */
 @Timeout(400)
@@ -85,6 +87,36 @@ class SinksOnAClusterTest {
         }
     }
 
+    /** Meter 1 stays out, so the group's last notification is never empty. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void eachOutageOfAMeterPagesWhetherOrNotResolutionsAreSent(boolean sendsResolved) throws Exception {
+        assumeTrue(Alertmanager.isInstalled());
+        LocalCluster cluster = new LocalCluster(dir.resolve("cluster"), 3, FreePorts.inARow(6), null, List.of());
+        cluster.start();
+        try (Receiver pager = new Receiver(() -> 200);
+                Alertmanager alertmanager = new Alertmanager(dir, pager, sendsResolved);
+                MillraceClient client = MillraceClient.connect(
+                        cluster.nodes().stream().map(LocalNode::url).toList())) {
+            client.sql(exampleOfTheManual()
+                    .replace("http://127.0.0.1:9093/api/v2/alerts", alertmanager.alertsUrl())
+                    .replace("'alertmanager'", "'alertmanager', min_firing = '0 seconds'"));
+            send(cluster, "1,0");
+            for (int outage = 0; outage < 3; outage++) {
+                String itsVoltage = "\"voltage\":\"" + (10 + outage) + ".0\"";
+                send(cluster, "7," + (10 + outage));
+                await(() -> !pager.postsWith(itsVoltage).isEmpty());
+                if (outage == 1) {
+                    killLeader(cluster, client);
+                }
+                send(cluster, "7,230");
+                awaitFiring(alertmanager, IntStream.of(1));
+            }
+        } finally {
+            cluster.stop();
+        }
+    }
+
     @Test
     void oneSinkPagesForExactlyTheRaisedOfFortyThousandAlarmsThoughTheLeaderIsKilled() throws Exception {
         assumeTrue(Alertmanager.isInstalled());
@@ -112,10 +144,10 @@ class SinksOnAClusterTest {
             assertThat(Pattern.compile("\"labels\":(\\{[^}]*})")
                             .matcher(alertmanager.firing())
                             .results()
-                            .map(found -> found.group(1)))
+                            .map(found -> found.group(1).replaceFirst("(\"millrace_episode\":)\"[^\"]+\"", "$1T")))
                     .containsExactlyInAnyOrderElementsOf(IntStream.range(0, 300)
                             .mapToObj(n ->
-                                    "{\"alertname\":\"over_%1$d\",\"meter_id\":\"%1$d\",\"severity\":\"page\",\"team\":\"t%2$d\"}"
+                                    "{\"alertname\":\"over_%1$d\",\"meter_id\":\"%1$d\",\"millrace_episode\":T,\"severity\":\"page\",\"team\":\"t%2$d\"}"
                                             .formatted(131 * n, 131 * n % 7))
                             .toList());
         } finally {
@@ -238,7 +270,7 @@ class SinksOnAClusterTest {
 
     /** As Alertmanager tells its webhook. */
     private static String alert(String status, int meter) {
-        return "{\"status\":\"" + status + "\",\"labels\":{\"alertname\":\"outage\",\"meter_id\":\"" + meter + "\"}";
+        return "{\"status\":\"" + status + "\",\"labels\":{\"alertname\":\"outage\",\"meter_id\":\"" + meter + "\"";
     }
 
     private void send(LocalCluster cluster, String rows) throws IOException {

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,7 @@ final class Known implements Cohorts {
     private final long eighthBeganAt;
     private final long ninthBeganAt;
     private final long tenthBeganAt;
+    private final ToLongFunction<QueryInfo> creations;
     private boolean readCohorts;
     private boolean readStreams;
     private boolean readQueries;
@@ -63,6 +65,7 @@ final class Known implements Cohorts {
         eighthBeganAt = view.rulesChangedAt(Edition.EIGHTH);
         ninthBeganAt = view.rulesChangedAt(Edition.NINTH);
         tenthBeganAt = view.rulesChangedAt(Edition.TENTH);
+        creations = view.backdated().creations();
         catalog.stops().forEach(stop -> stopped.add(stop.queryId()));
         view.derived().all().forEach(stream -> derivations.put(stream.streamId(), stream.plan()));
         if (!derivations.isEmpty()) {
@@ -166,7 +169,7 @@ final class Known implements Cohorts {
     public int levelOfRunning(Name alarm) {
         int planned = catalog.lives(alarm).stream()
                 .filter(life -> !life.isDropped() && !stopped.contains(life.id()))
-                .mapToLong(life -> life.registration().startsAt())
+                .mapToLong(life -> Math.max(life.registration().startsAt(), creations.applyAsLong(life)))
                 .mapToInt(this::levelAt)
                 .reduce(level, Math::min);
         readCohorts |= planned < level;

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,7 @@ final class Replanning {
     private final Catalog catalog;
     private final Known known;
     private final long newestBeganAt;
+    private final ToLongFunction<QueryInfo> creations;
     private final Map<String, QueryInfo> replacements = new HashMap<>();
     private final Map<Long, byte[]> replacedRules;
     private final Map<Integer, Footing> footings = new HashMap<>();
@@ -50,6 +52,7 @@ final class Replanning {
         catalog = view.catalog();
         known = new Known(view, "again");
         newestBeganAt = view.rulesChangedAt(Edition.newest());
+        creations = view.backdated().creations();
         replacedRules = catalog.replacedRules().newestPlans();
         catalog.understudies().stream()
                 .filter(catalog::isNewestDefinition)
@@ -69,7 +72,7 @@ final class Replanning {
     }
 
     private boolean isOlder(QueryInfo query) {
-        return query.startsAt() <= newestBeganAt;
+        return creations.applyAsLong(query) <= newestBeganAt;
     }
 
     /** Null if the text would get the plan that the query has. */

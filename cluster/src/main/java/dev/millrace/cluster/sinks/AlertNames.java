@@ -28,7 +28,7 @@ final class AlertNames {
         this.given = given;
         alarm = query.name().written();
         keyCount = AlarmRow.keyCountOf(query);
-        Set<String> taken = new HashSet<>(List.of(ALERT_NAME, GAP));
+        Set<String> taken = new HashSet<>(List.of(ALERT_NAME, GAP, Episodes.LABEL));
         query.columnNames().forEach(column -> names.add(unusedName(column, taken)));
         query.columnNames()
                 .subList(0, keyCount)

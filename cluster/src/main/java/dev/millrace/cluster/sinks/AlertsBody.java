@@ -23,9 +23,11 @@ import org.jspecify.annotations.Nullable;
 /** An array of alerts for Alertmanager's {@code POST /api/v2/alerts}. */
 final class AlertsBody extends Body {
     static final String READINGS_LOST = "readings were lost or held up";
+    static final String NOTICE = "MillraceNotice";
+    static final String SHELVED_UNTIL = "shelved_until";
 
     /** An alert whose end is still to come by Alertmanager's clock is firing, and keeps the later end that it had. */
-    private static final long CLOCKS_APART_MS = 30_000;
+    static final long CLOCKS_APART_MS = 30_000;
 
     private final long time;
     private final Seal seal;
@@ -77,7 +79,7 @@ final class AlertsBody extends Body {
 
     /** Resolves a key that is still raised. */
     void addShelved(Bytes values, long until) {
-        add(values, false, Map.of("shelved_until", dateOf(until)));
+        add(values, false, Map.of(SHELVED_UNTIL, dateOf(until)));
     }
 
     /** Resolves a key of which nothing else is known. */
@@ -129,8 +131,8 @@ final class AlertsBody extends Body {
 
     /** It has no dates, so it fires from when it arrives, however long its post has been tried. */
     private String noticeOf(Name query, String cause, String summary) {
-        Map<String, String> labels = new TreeMap<>(
-                Map.of(AlertNames.ALERT_NAME, "MillraceNotice", "alarm", query.written(), "cause", cause));
+        Map<String, String> labels =
+                new TreeMap<>(Map.of(AlertNames.ALERT_NAME, NOTICE, "alarm", query.written(), "cause", cause));
         given.forEach(label -> labels.putIfAbsent(label.name(), label.value()));
         return textOf(out -> {
             out.writeStartObject();

@@ -73,7 +73,7 @@ final class Lookout {
         places = whole.places;
         scouts = new Scouts(whole, this);
         SinkWatch begun = view.sinks().branchesOf(whole.sink).watch();
-        firstMarks = new SinkMarks(begun);
+        firstMarks = new SinkMarks(begun, view.backdated());
         newestQueryId = begun.newestQueryId();
     }
 

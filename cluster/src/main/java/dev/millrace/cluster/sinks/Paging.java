@@ -1,6 +1,7 @@
 package dev.millrace.cluster.sinks;
 
 import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.Sink;
 import dev.millrace.cluster.view.SinkNotes;
@@ -52,7 +53,9 @@ final class Paging {
         terms = context.termsOf(sink);
         HeldKeys left = tenure.takeHeldKeys(sink.progress().movedAt());
         held = left != null ? left : new HeldKeys(context.memory());
-        if (left == null && terms.oldestHold(notes, context.view().time()).isPresent()) {
+        if (left == null
+                && (mayHaveAnothersRaises()
+                        || terms.oldestHold(notes, context.view().time()).isPresent())) {
             held.holdAll();
         }
         strays = tenure.takeStrays();
@@ -255,6 +258,9 @@ final class Paging {
     private void beginRefresh(QueryInfo of, SinkPosition position, SinkNotes notes, long now) {
         RecentChanges recent = new RecentChanges(context, of, terms, position);
         recent.start(notes);
+        if (mayHaveAnothersRaises()) {
+            context.queue().post(recent.held::holdAll);
+        }
         boolean isNewSink =
                 now - sink.createdAt() < Refresh.EVERY_MS && lastOrderAt() == 0 && position.refreshedAt() == 0;
         Refresh begun = new Refresh(
@@ -298,13 +304,26 @@ final class Paging {
         }
     }
 
+    /**
+     * Another sink may have sent any key's raise just before this one began, and this one's first refresh sends those that were never sent. No
+     * note says which, so it holds them all for their time.
+     */
+    private boolean mayHaveAnothersRaises() {
+        ClusterView view = context.view();
+        return terms.holdsRaises()
+                && view.time() < sink.createdAt() + terms.minFiringMs()
+                && view.catalog().rememberedLives(sink.query()).stream()
+                        .anyMatch(life -> view.backdated().createdAt(life) < sink.createdAt());
+    }
+
     private long lastOrderAt() {
         return context.lastOrderFor(sink);
     }
 
     /** Whether some keys may be shelved, and nothing says which any more. */
     private boolean withholdsRaises(SinkPosition position) {
-        boolean predatesSink = position.refreshedAt() == 0 && position.life() < sink.createdAt();
+        boolean predatesSink =
+                position.refreshedAt() == 0 && context.view().sinks().beganBefore(sink, position.life());
         return shelves().areGone()
                 && ((predatesSink && mayHaveHadShelves(position))
                         || position.hadShelves()

@@ -64,7 +64,17 @@ final class Poster implements Berth.Sender {
     }
 
     void post(String key, Bytes body, Runnable onReceived) {
-        post(key, body, sink.givesAlerts() ? TRIES_OF_ALERTS : 1, onReceived);
+        int tries = sink.givesAlerts() ? TRIES_OF_ALERTS : 1;
+        if (!EpisodeWatch.isKeptFor(context, sink)) {
+            post(key, body, tries, onReceived);
+            return;
+        }
+        tenure.posts++;
+        tenure.episodes.label(context, sink, body, labelled -> {
+            tenure.posts--;
+            String ownKey = labelled.equals(body) ? key : key + "-" + HEX.toHexDigits(labelled.checksum());
+            owner.ifStillOn(() -> post(ownKey, labelled, tries, onReceived));
+        });
     }
 
     private void post(String key, Bytes body, int tries, Runnable onReceived) {

@@ -17,10 +17,18 @@ record Seal(long clusterId, String alarmKey, long since) {
     /** The field of an alert that has it. */
     static final String FIELD = "generatorURL";
 
+    /** It is the same for all of an alert's {@link Episodes}. */
     long on(Map<String, String> labels) {
         HashStream64 hash = Hashing.xxh3_64().hashStream().putLong(clusterId).putString(alarmKey);
-        new TreeMap<>(labels).forEach((name, value) -> hash.putString(name).putString(value));
+        Map<String, String> sorted = new TreeMap<>(labels);
+        sorted.remove(Episodes.LABEL);
+        sorted.forEach((name, value) -> hash.putString(name).putString(value));
         return hash.getAsLong();
+    }
+
+    /** Alertmanager takes alerts with the same labels for one, whoever sent them. */
+    static long ofAnyCluster(Map<String, String> labels) {
+        return new Seal(0, "", 0).on(labels);
     }
 
     static String spell(long seal) {
@@ -37,6 +45,14 @@ record Seal(long clusterId, String alarmKey, long since) {
 
     /** For Alertmanager. It takes any sign in the name for a wildcard, ignores case, and needs no escapes, whose rules differ between its versions. */
     static String filterOf(String name) {
-        return AlertNames.ALERT_NAME + "=~\"(?is)" + name.replaceAll("[^A-Za-z0-9_]+", ".*") + "\"";
+        return filterOf(name, "");
+    }
+
+    static String filterWithNotices(String name) {
+        return filterOf(name, "|" + AlertsBody.NOTICE);
+    }
+
+    private static String filterOf(String name, String others) {
+        return AlertNames.ALERT_NAME + "=~\"(?is)" + name.replaceAll("[^A-Za-z0-9_]+", ".*") + others + "\"";
     }
 }

@@ -48,7 +48,8 @@ final class ShelfWatch {
         }
         long closed = alarm.lastClosing(context.view().time());
         // A sink is told of no order from before it, so no later read would make up for one that this lacks.
-        boolean mayLackEarlierOrder = closed <= sinkCreatedAt && alarm.startsAt() < sinkCreatedAt;
+        boolean mayLackEarlierOrder =
+                closed <= sinkCreatedAt && context.view().backdated().createdAt(alarm) < sinkCreatedAt;
         if (closed > knownBefore && !mayLackEarlierOrder) {
             isReading = true;
             context.berth()

@@ -32,7 +32,9 @@ final class SinkFeed implements Subscriber {
 
     /** A refusal comes as a {@link ResultLine.Failed}. */
     void open(SinkHost.Context context, Sink sink, SinkPosition from) {
-        if (from.noticesAfter() > 0 && from.noticesAfter() < sink.createdAt()) {
+        if (from.noticesAfter() > 0
+                && from.noticesAfter() < sink.createdAt()
+                && context.view().sinks().beganBefore(sink, from.life())) {
             // It was cut off among the notices from before it was created, of which it is owed only those that concern
             // its windows.
             long stamp = earliestStampOf(sink, context.view());

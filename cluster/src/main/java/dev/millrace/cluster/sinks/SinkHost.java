@@ -218,11 +218,15 @@ public final class SinkHost implements Ticks.Listener {
             String key = sink.name().key();
             SinkRun attempt = former.get(key);
             if (!isCurrent || !runners.of(sink).equals(address)) {
-                Optional.ofNullable(tenures.get(key)).ifPresent(tenure -> tenure.hasNewDoubt = true);
+                Optional.ofNullable(tenures.get(key)).ifPresent(tenure -> {
+                    tenure.hasNewDoubt = true;
+                    tenure.episodes.forget();
+                });
                 continue;
             }
             Tenure tenure = tenureOf(sink);
             tenure.lastRanAt = now;
+            tenure.episodes.sweep(context);
             if (attempt != null && attempt.isStillFor(sink)) {
                 attempts.put(key, former.remove(key));
                 attempt.proceed();
@@ -231,6 +235,7 @@ public final class SinkHost implements Ticks.Listener {
                         ? new PatternAttempt(context, sink, tenure)
                         : new Attempt(context, sink, tenure);
                 attempts.put(key, next);
+                tenure.episodes.prepare(context, sink);
                 next.followRunners(address, runners);
                 next.start();
             } else if (!tenure.isPosting() && hasRested(sink)) {

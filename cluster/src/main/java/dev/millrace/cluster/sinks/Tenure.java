@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 final class Tenure {
     final Firing firing;
 
+    /** A sink of many alarms has one for all of its branches. */
+    final EpisodeWatch episodes = new EpisodeWatch();
+
     /** How many are under way. No attempt begins meanwhile, even if their own has ended. */
     int posts;
 
@@ -133,6 +136,7 @@ final class Tenure {
         }
         long bytes = isKept
                 ? firing.heldBytes()
+                        + episodes.heldBytes()
                         + (heldKeys == null ? 0 : heldKeys.heldBytes())
                         + (long) Long.BYTES * dueSeals.length
                 : 0;

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.simulator.fleet.Webhooks;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -22,6 +25,9 @@ final class AlertmanagerModel {
 
     private final Map<Map<?, ?>, Span> byLabels = new LinkedHashMap<>();
     private final Map<Map<?, ?>, String> sources = new HashMap<>();
+
+    /** What the one group's last notification had, for a receiver that sends no resolutions. It outlasts a restart. */
+    private Set<Map<?, ?>> notified = Set.of();
 
     void take(Webhooks.Post post, long now) {
         post.elements().forEach(alert -> take(alert, now));
@@ -52,6 +58,22 @@ final class AlertmanagerModel {
                 .collect(Collectors.toSet());
     }
 
+    /** Looks at the group, and gives the labels of the alerts that page for the first time since it last notified of the group. */
+    List<Map<?, ?>> flush(long now) {
+        Set<Map<?, ?>> firing = new LinkedHashSet<>(byLabels.keySet());
+        firing.removeIf(labels -> byLabels.get(labels).end() <= now);
+        List<Map<?, ?>> news = new ArrayList<>(firing);
+        news.removeAll(notified);
+        if (!news.isEmpty() || (firing.isEmpty() && !byLabels.isEmpty())) {
+            notified = firing;
+        }
+        return news;
+    }
+
+    long countFiring(long now) {
+        return byLabels.values().stream().filter(span -> span.end() > now).count();
+    }
+
     /** As when it restarts. */
     void forget() {
         byLabels.clear();
@@ -65,7 +87,11 @@ final class AlertmanagerModel {
                 .map(labels -> labels.entrySet().stream()
                         .map(label -> "'" + label.getKey() + "':'" + label.getValue() + "'")
                         .collect(Collectors.joining(
-                                ",", "{'generatorURL':'" + sources.get(labels) + "','labels':{", "}}")))
+                                ",",
+                                "{'generatorURL':'" + sources.get(labels) + "','labels':{",
+                                "},'endsAt':'"
+                                        + Instant.ofEpochMilli(
+                                                byLabels.get(labels).end()) + "'}")))
                 .collect(Collectors.joining(",", "[", "]"))
                 .replace('\'', '"');
     }

@@ -167,6 +167,26 @@ class HeldRaisesTest {
         assertThat(firing("m")).isEmpty();
     }
 
+    /** The key may also clear only once the new sink has taken over. */
+    @ParameterizedTest
+    @CsvSource({"DROP SINK page, true", "DROP SINK page, false", "'', true", "'', false"})
+    void aNewSinkEndsNoRaiseThatAnotherHasJustSent(String ofTheOld, boolean clearsFirst) {
+        listAlerts();
+        run(1);
+        send(1, 0);
+        run(2);
+        if (clearsFirst) {
+            send(1, 230);
+            run(2);
+        }
+        desk.sql(page.replace("page", "heir") + ofTheOld);
+        run(3);
+        send(1, 230);
+        assertFiresFor(SECONDS_TO_PAGE, "1");
+        run(150);
+        assertThat(firing("m")).isEmpty();
+    }
+
     @Test
     void anEmptyNodeThatIsCutOffAsksForNoUpgrade() {
         desk = deskOf(3);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.millrace.records.Limits;
 import dev.millrace.simulator.fleet.Host;
+import dev.millrace.simulator.fleet.Webhooks.Answer;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -52,6 +53,34 @@ class SinksOfManyTest extends ManyAlarmsDesk {
         assertThat(alerts().stream().filter(SinksOfManyTest::fires).map(alert -> labelOf(alert, "alertname")))
                 .containsAll(texts("over_", IntStream.range(0, 20)));
         assertThat(firing("m")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"at once", "after a change of pattern", "after a pause", "after a restart"})
+    void soIsOneWhoseBackfillBeginsBeforeTheSink(String when) {
+        desk.sql(when.contains("pattern") ? HOOK.replace("over_", "under_") : "SHOW SINKS");
+        send(IntStream.of(1, 2), 0);
+        send(IntStream.of(1, 2), 1);
+        run(1000);
+        desk.sql(alarm(2).replace("labels", "backfill = '1 hour', labels"));
+        run(1000);
+        desk.sql(HOOK + (when.contains("pause") ? "ALTER SINK page PAUSE" : ""));
+        run(1000);
+        desk.fleet.webhooks().answerWith((node, url) -> when.contains("restart") ? Answer.REFUSES : Answer.TAKES);
+        desk.sql(alarm(1).replace("labels", "backfill = '1 hour', labels"));
+        run(30_000);
+        if (when.contains("restart")) {
+            desk.fleet.hosts().forEach(host -> host.machine().kill());
+            run(20_000);
+        }
+        desk.fleet.webhooks().answerWith((node, url) -> Answer.TAKES);
+        desk.sql("ALTER SINK page RESUME");
+        run(20_000);
+
+        assertThat(changesOf("over_1")).containsExactly("raised", "cleared");
+        assertThat(changesOf("over_2"))
+                .as("the alarm that is older than the sink")
+                .isEmpty();
     }
 
     @Test

@@ -127,7 +127,8 @@ public sealed interface Change
                 Change.AlarmsShelved,
                 Change.RobbedChanged,
                 Change.RowsReplaced,
-                Change.PointsContinued {
+                Change.PointsContinued,
+                Change.QueriesBackdated {
     /** Up to the tick with this time, the log is judged by the edition before. In a new cluster that is the first tick. */
     interface NewRules {
         Edition edition();
@@ -498,6 +499,9 @@ public sealed interface Change
 
     /** It follows the creation of its queries and of its fork, in the same tick. */
     record BackfillBegun(Backfill backfill) implements Change {}
+
+    /** From {@link Edition#TENTH}. These queries start before their creation. */
+    record QueriesBackdated(long createdAt, List<Long> queryIds) implements Change {}
 
     /** What {@link Cut} says of all other shards, for those of the backfill that began in this one. */
     record BackfillSaved(ShardId shard, long time) implements Change {}

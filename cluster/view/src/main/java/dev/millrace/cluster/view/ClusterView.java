@@ -53,6 +53,7 @@ public final class ClusterView {
     private final SourceLosses sourceLosses = new SourceLosses();
     private final RoutePlans routes = new RoutePlans(this);
     private final EarlierReducers earlierReducers = new EarlierReducers();
+    private final Backdated backdated = new Backdated(this);
     private final Sinks sinks = new Sinks(this);
     private final Owners owners = new Owners();
     private final Retentions retentions = new Retentions(this);
@@ -77,6 +78,7 @@ public final class ClusterView {
             sourceLosses,
             routes,
             earlierReducers,
+            backdated,
             sinks,
             owners,
             retentions,
@@ -274,6 +276,10 @@ public final class ClusterView {
 
     public RoutePlans routes() {
         return routes;
+    }
+
+    public Backdated backdated() {
+        return backdated;
     }
 
     public EarlierReducers earlierReducers() {

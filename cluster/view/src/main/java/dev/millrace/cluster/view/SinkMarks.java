@@ -7,9 +7,11 @@ import org.jspecify.annotations.Nullable;
 /** Looks up each name's mark in one {@link SinkWatch}. */
 public final class SinkMarks {
     private final SinkWatch watch;
+    private final Backdated backdated;
     private final Map<String, Long> behind = new HashMap<>();
 
-    public SinkMarks(SinkWatch watch) {
+    public SinkMarks(SinkWatch watch, Backdated backdated) {
+        this.backdated = backdated;
         this.watch = watch;
         watch.behind().forEach(some -> some.keys().forEach(key -> behind.put(key, some.mark())));
     }
@@ -22,7 +24,7 @@ public final class SinkMarks {
         long saved = life.id() > watch.newestQueryId()
                 ? 0
                 : behind.getOrDefault(branch.query().key(), watch.mark());
-        long unfollowedUntil = life.startsAt() < branch.createdAt() ? branch.createdAt() : 0;
+        long unfollowedUntil = backdated.createdAt(life) < branch.createdAt() ? branch.createdAt() : 0;
         return Math.max(life.givesAfter(), Math.max(saved, unfollowedUntil));
     }
 }

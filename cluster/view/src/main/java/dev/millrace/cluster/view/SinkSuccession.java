@@ -35,7 +35,7 @@ record SinkSuccession(ClusterView view, Sink old, Sink fresh) {
                 ? null
                 : places.of(
                         name,
-                        new SinkMarks(view.sinks().branchesOf(old).watch())
+                        new SinkMarks(view.sinks().branchesOf(old).watch(), view.backdated())
                                 .of(saved, saved.life(view.catalog()).orElse(null)));
         return branch == null ? new Heir(fresh, SinkNotes.NONE, null) : one(branch, places.notesOf(name));
     }

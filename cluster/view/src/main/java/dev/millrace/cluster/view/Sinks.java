@@ -55,8 +55,17 @@ public final class Sinks implements ViewPart {
     /** False only if none of its keys has ever been shelved. */
     public boolean mayHaveShelves(QueryInfo alarm) {
         return !view.follows(Level9.SHELVED_ALARMS_ARE_NOTED)
-                || alarm.startsAt() <= view.rulesChangedAt(Level9.SHELVED_ALARMS_ARE_NOTED)
+                || view.backdated().createdAt(alarm) <= view.rulesChangedAt(Level9.SHELVED_ALARMS_ARE_NOTED)
                 || shelvedIds.contains(alarm.id());
+    }
+
+    /** Whether the query that starts at {@code life} was created before the sink followed its name. One that is forgotten goes by its start. */
+    public boolean beganBefore(Sink sink, long life) {
+        return view.catalog().rememberedLives(sink.query()).stream()
+                        .filter(each -> each.startsAt() == life)
+                        .mapToLong(view.backdated()::createdAt)
+                        .reduce(life, Math::max)
+                < sink.createdAt();
     }
 
     /** What grows with the alarms that they follow. */

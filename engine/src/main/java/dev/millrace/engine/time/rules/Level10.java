@@ -4,6 +4,8 @@ import dev.millrace.engine.time.Edition;
 
 /** The rules that came with release 0.7.0. */
 public enum Level10 implements NewRule {
+    BACKFILLS_ARE_DATED,
+    EPISODES_ARE_ALERTS_OF_THEIR_OWN,
     POINTS_GAIN_FIELDS,
     REPLACEMENTS_HEED_EVERY_LOSS,
     SHARED_REPLAYS_ARE_HELD,

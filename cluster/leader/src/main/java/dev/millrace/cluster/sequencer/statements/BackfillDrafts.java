@@ -18,6 +18,7 @@ import dev.millrace.cluster.view.WindowClock;
 import dev.millrace.engine.Lane;
 import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.table.Joins;
+import dev.millrace.engine.time.rules.Level10;
 import dev.millrace.engine.time.rules.Level7;
 import dev.millrace.engine.time.rules.Level8;
 import dev.millrace.records.ErrorCode;
@@ -174,6 +175,9 @@ final class BackfillDrafts {
                     pass.watermark,
                     List.copyOf(pass.tableIds),
                     edge)));
+            if (view.follows(Level10.BACKFILLS_ARE_DATED)) {
+                changes.add(new Change.QueriesBackdated(view.time(), List.copyOf(pass.queryIds)));
+            }
         });
         return changes;
     }
