@@ -4,12 +4,15 @@ import static dev.millrace.engine.AlarmRig.row;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.records.MillraceException;
+import dev.millrace.engine.window.WindowLimits;
+import java.util.Arrays;
+import java.util.stream.Stream;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
-/** Conditions of any form are judged in a window with a gap. A failure there would stop a whole shard. */
+/** Conditions of any form are judged in a window that is partial or has a gap. A failure there would stop a whole shard. */
 class GapVerdictFuzzTest {
     /** For a number, a text, a time and a condition: the forms with no parts, and then those with. */
     private static final Map<Character, List<String>> FORMS = Map.of(
@@ -61,6 +64,45 @@ class GapVerdictFuzzTest {
         assertThat(List.of(raised, heldBack)).allMatch(count -> count > 100);
     }
 
+    @Test
+    void noMissingRowsUndoAnUnmarkedRaise() {
+        int certain = 0;
+        for (int round = 0; round < 1000 * Integer.getInteger("fuzz.times", 1); round++) {
+            String condition = draw('?', 1 + round % 4);
+            Object[][] seen = rows(1 + random.nextInt(2));
+            if (!isAccepted(condition)) {
+                continue;
+            }
+            AlarmRig partial = rigFor(condition, 4000).send(5000, seen);
+            if (partial.changesBy(10_000).isEmpty() || !partial.marked().isEmpty()) {
+                continue;
+            }
+            certain++;
+            for (int trial = 0; trial < 8; trial++) {
+                Object[][] missing = rows(1 + random.nextInt(4));
+                assertThat(rigFor(condition).send(1000, missing).send(5000, seen).changesBy(10_000))
+                        .as("%s on %s after %s", condition, Arrays.deepToString(seen), Arrays.deepToString(missing))
+                        .hasSize(1);
+            }
+        }
+        assertThat(certain).isGreaterThan(100);
+    }
+
+    private Object[][] rows(int count) {
+        return Stream.generate(() -> row(
+                        1,
+                        oneOf(null, 0.0, 0.5, 2.0, 20.0, 40.0, -100.0, 3e9, 1.7e308, -1.7e308),
+                        oneOf(null, 0L, 2L, 50L, -9L, Long.MAX_VALUE, Long.MIN_VALUE),
+                        oneOf(null, "", "7", "a", "c"),
+                        oneOf(null, 0L, 1000L, 4_000_000_000_000L)))
+                .limit(count)
+                .toArray(Object[][]::new);
+    }
+
+    private Object oneOf(Object... values) {
+        return values[random.nextInt(values.length)];
+    }
+
     private static boolean isAccepted(String condition) {
         try {
             rigFor(condition);
@@ -71,9 +113,13 @@ class GapVerdictFuzzTest {
     }
 
     private static AlarmRig rigFor(String condition) {
+        return rigFor(condition, 0);
+    }
+
+    private static AlarmRig rigFor(String condition, long startsAt) {
         return new AlarmRig(
                 "k INT, v DOUBLE, n BIGINT, t VARCHAR, seen TIMESTAMP",
-                "ON TUMBLE(s, accepted_at, INTERVAL '10' SECOND) PER k RAISE WHEN COUNT(*) > -1 AND " + condition);
+                "ON TUMBLE(s, accepted_at, INTERVAL '10' SECOND) PER k RAISE WHEN COUNT(*) > -1 AND " + condition, startsAt, WindowLimits.DEFAULT);
     }
 
     private static AlarmRig send(AlarmRig rig) {

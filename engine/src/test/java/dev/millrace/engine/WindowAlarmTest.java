@@ -131,9 +131,16 @@ class WindowAlarmTest {
             """)
     void aWindowWithAGapIsJudgedUnlessTheGapCouldExplainTheVerdict(
             String condition, boolean within, boolean fromBefore) {
+        for (long tenthFrom : new long[] {0, 40_000}) {
+            assertJudged(condition, tenthFrom, within, fromBefore);
+        }
+    }
+
+    private static void assertJudged(String condition, long tenthFrom, boolean within, boolean fromBefore) {
         for (long gapFrom : new long[] {10_500, 9000}) {
             boolean raises = gapFrom > 10_000 ? within : fromBefore;
             AlarmRig rig = new AlarmRig(COLUMNS, TENS + condition)
+                    .begin(Edition.TENTH, tenthFrom)
                     .gap(gapFrom, 12_000)
                     .send(15_000, row(1, 20.0), row(1, 40.0))
                     .restartAt(20_000);
@@ -434,12 +441,12 @@ class WindowAlarmTest {
                 });
     }
 
-    /** The key's values are 20 and 40. A mean is only a sample of the window's, so its change is marked. */
+    /** The key's values are 20 and 40. A mean is only a sample of the window's, and a sum may lack rows of the other sign, so their changes are marked. */
     @ParameterizedTest
     @CsvSource(delimiterString = "=>", textBlock = """
             MAX(v) > 30                   => 1 => false
             COUNT(*) >= 2                 => 1 => false
-            SUM(v) > 50                   => 1 => false
+            SUM(v) > 50                   => 1 => true
             AVG(v) > 25                   => 1 => true
             SUM(v) < 80                   => 0 => false
             COUNT(*) < 5                  => 0 => false

@@ -11,6 +11,7 @@ import dev.millrace.engine.ResultBlock;
 import dev.millrace.engine.Twin;
 import dev.millrace.engine.WindowNote;
 import dev.millrace.engine.alarm.Leans;
+import dev.millrace.engine.alarm.PartialRows;
 import dev.millrace.engine.table.TableChange;
 import dev.millrace.records.Limits;
 import dev.millrace.records.Watermark;
@@ -58,7 +59,7 @@ final class Replay {
     /** By query, the derived streams that it is an input of. */
     private final Map<Long, Set<DerivedRun>> readers = new HashMap<>();
 
-    private final Map<String, Leans> leansByKey = new HashMap<>();
+    private final Map<String, PartialRows> leansByKey = new HashMap<>();
     private final Map<String, RegisteredQuery> registeredByKey = new HashMap<>();
     private final Map<Long, LateRows> leftOut = new TreeMap<>();
     private final long endsAt;
@@ -246,7 +247,7 @@ final class Replay {
         Leans rows = create.derived() == null
                 ? Leans.EXACT
                 : leansOf(create.derived().derivation());
-        leansByKey.put(create.name().key(), rows.through(plan));
+        leansByKey.put(create.name().key(), PartialRows.of(rows).through(plan, table -> keyColumnsOf(table, create)));
         if (run != null) {
             run.add(query);
             if (query.isAlarm() && !readsWholeRows(create)) {
@@ -259,11 +260,19 @@ final class Replay {
         tablesOf(create).add(query.id(), plan);
     }
 
+    private static List<Integer> keyColumnsOf(String table, Statement.CreateQuery query) {
+        return query.tables().stream()
+                .filter(joined -> joined.name().key().equals(table))
+                .findFirst()
+                .map(joined -> joined.schema().key())
+                .orElse(List.of());
+    }
+
     private Leans leansOf(Derivation plan) {
-        return Leans.of(
+        return PartialRows.leansOf(
                 plan,
                 plan.inputs().stream()
-                        .map(input -> leansByKey.getOrDefault(input.query().key(), Leans.UNKNOWN))
+                        .map(input -> leansByKey.getOrDefault(input.query().key(), PartialRows.UNKNOWN))
                         .toList());
     }
 

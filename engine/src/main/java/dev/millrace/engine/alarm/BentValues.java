@@ -1,6 +1,8 @@
 package dev.millrace.engine.alarm;
 
 import static dev.millrace.engine.alarm.Trends.numberOf;
+import static dev.millrace.sql.plan.Literals.FALSE;
+import static dev.millrace.sql.plan.Literals.TRUE;
 
 import dev.millrace.engine.expression.Effort;
 import dev.millrace.records.ColumnType;
@@ -21,7 +23,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The values that a condition and its parts take on the way from a window's values to the furthest that a gap could have bent them.
+ * The values that a condition and its parts take on the way from a window's values to the furthest that a gap could have bent them. Only {@link EarlierTrials} need it.
  *
  * <p>Most expressions are <em>steady</em>: they go straight from their value at one end to that at the other. Those are never taken apart, so a
  * ratio of a sum and a count stays what it is. An expression that turns, or chooses between branches, has a set of spans, and so has all above it.
@@ -49,8 +51,6 @@ final class BentValues {
     /** An expression's spans, and the constants that it has been compared with, once for each comparison. */
     private record Compared(Collection<Span> spans, List<Expr> bounds) {}
 
-    static final Expr TRUE = new Expr.LongLiteral(1, ColumnType.BOOLEAN);
-    static final Expr FALSE = new Expr.LongLiteral(0, ColumnType.BOOLEAN);
     private static final Expr UNKNOWN = new Expr.NullLiteral(ColumnType.BOOLEAN);
 
     /** Past these the rest is not looked at, and so may hold any value. */

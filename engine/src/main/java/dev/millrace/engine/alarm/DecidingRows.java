@@ -4,6 +4,7 @@ import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.AlarmRule;
 import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.Literals;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -70,6 +71,6 @@ final class DecidingRows {
         if (truth instanceof Expr.NullLiteral) {
             return Verdict.NOTHING;
         }
-        return truth.equals(BentValues.TRUE) ? Verdict.CLEARS : Verdict.DOES_NOT_CLEAR;
+        return truth.equals(Literals.TRUE) ? Verdict.CLEARS : Verdict.DOES_NOT_CLEAR;
     }
 }

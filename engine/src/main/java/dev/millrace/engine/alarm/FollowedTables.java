@@ -36,6 +36,12 @@ abstract class FollowedTables {
         return nextChangeAfter(from) > to && tables.values().stream().allMatch(table -> table.horizon() <= from);
     }
 
+    /** None unless it follows that table. */
+    final List<Integer> keyColumnsOf(String name) {
+        Table table = tables.get(name);
+        return table == null ? List.of() : table.schema().key();
+    }
+
     final boolean hasAllTables() {
         return tables.size() == followed.size();
     }

@@ -10,6 +10,7 @@ import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.JoinedValues;
+import dev.millrace.sql.plan.Literals;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -41,7 +42,7 @@ public final class JoinedLimits extends FollowedTables {
         List<Bytes> joined = new ArrayList<>();
         for (int from = 0; from < readings.size(); from += Readings.CAPACITY) {
             ColumnBatch rows = decode(readings.subList(from, Math.min(readings.size(), from + Readings.CAPACITY)));
-            judge.forEachJoined(BentValues.TRUE, values.columns(), rows, new Tables(tables), time, (columns, row) -> {
+            judge.forEachJoined(Literals.TRUE, values.columns(), rows, new Tables(tables), time, (columns, row) -> {
                 ByteWriter out = new ByteWriter();
                 for (ColumnVector column : columns) {
                     ResultValues.write(column, row, out);

@@ -14,10 +14,11 @@ import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.AlarmRule;
 import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.Literals;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -126,9 +127,9 @@ public final class Judge {
     }
 
     /** Takes a verdict without counting its faults. */
-    boolean uncounted(BooleanSupplier verdict) {
+    <T> T uncounted(Supplier<T> verdict) {
         long before = takeFaults();
-        boolean met = verdict.getAsBoolean();
+        T met = verdict.get();
         takeFaults();
         faults = before;
         return met;
@@ -154,7 +155,7 @@ public final class Judge {
         evaluator.release();
         Object value = ResultValues.read(new ByteReader(values.view()));
         if (value instanceof Boolean truth) {
-            return truth ? BentValues.TRUE : BentValues.FALSE;
+            return truth ? Literals.TRUE : Literals.FALSE;
         } else if (value instanceof Long whole) {
             return new Expr.LongLiteral(whole, expr.type());
         } else if (value instanceof Double real) {

@@ -14,11 +14,25 @@ public record Lean(Way way, boolean isSampled) {
     /** What the missing rows would do to it. Stored by position, so new ones go last. */
     public enum Way {
         NONE,
-        /** They take it further from zero. */
+        /** They are presumed to take it further from zero. Before the tenth edition it stands for a count too. */
         SUM,
         MAX,
         MIN,
-        ANY
+        ANY,
+        /** It is not negative, and they can only add to it. */
+        COUNT,
+        /** The same, but it counts values or groups, to which they may add nothing though they add to every sum. */
+        GROUPS,
+        /** They are presumed to leave it as it is, even if it is NULL. */
+        FIXED;
+
+        boolean grows() {
+            return this == SUM || this == COUNT || this == GROUPS;
+        }
+
+        boolean stays() {
+            return this == NONE || this == FIXED;
+        }
     }
 
     boolean isExact() {
@@ -31,8 +45,18 @@ public record Lean(Way way, boolean isSampled) {
 
     /** Of a column that has values of both kinds. */
     Lean or(Lean other) {
-        Way both = way == Way.NONE ? other.way : other.way == Way.NONE || other.way == way ? way : Way.ANY;
-        return new Lean(both, isSampled || other.isSampled);
+        return new Lean(wayWith(other), isSampled || other.isSampled);
+    }
+
+    private Way wayWith(Lean other) {
+        if (way == other.way || other.isExact() || isExact()) {
+            return isExact() ? other.way : way;
+        } else if (way.stays() || other.way.stays()) {
+            return !way.stays() ? way : other.way.stays() ? Way.NONE : other.way;
+        } else if (way.grows() && other.way.grows()) {
+            return way == Way.SUM || other.way == Way.SUM ? Way.SUM : Way.COUNT;
+        }
+        return Way.ANY;
     }
 
     /** Of an aggregate of such values, some of which are missing. */

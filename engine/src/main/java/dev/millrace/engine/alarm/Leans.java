@@ -11,6 +11,7 @@ import dev.millrace.sql.plan.TableLookup;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
@@ -52,10 +53,10 @@ public record Leans(boolean areReal, List<Lean> columns) {
         return new Leans(areReal, row);
     }
 
-    /** Of the results of a query that reads such rows. An alarm's changes rest only on what was sure. */
+    /** Of the results of a query that reads such rows, before the tenth edition. See {@link PartialRows#through}. */
     public Leans through(QueryPlan plan) {
         if (plan instanceof QueryPlan.Windowed windows) {
-            return throughWindows(windows);
+            return throughWindows(windows, this::of, true);
         }
         return plan instanceof QueryPlan.Alarm || areExact() ? EXACT : UNKNOWN;
     }
@@ -92,19 +93,20 @@ public record Leans(boolean areReal, List<Lean> columns) {
         return value == 0 ? Lean.NONE : at(value - 1);
     }
 
-    private Leans throughWindows(QueryPlan.Windowed windows) {
+    /** Where it presumes signs, a row that passed by a high sum counts as real. */
+    Leans throughWindows(QueryPlan.Windowed windows, Function<Aggregate, Lean> aggregates, boolean presumesSigns) {
         List<Lean> groupRow = new ArrayList<>(Collections.nCopies(QueryPlan.Windowed.FIRST_KEY, Lean.NONE));
         windows.keys().forEach(key -> groupRow.add(of(key)));
         boolean hasSameGroups =
                 windows.keys().contains(ROW_NUMBER) || groupRow.stream().allMatch(Lean::isExact);
-        windows.aggregates().forEach(each -> groupRow.add(of(each)));
+        windows.aggregates().forEach(each -> groupRow.add(aggregates.apply(each)));
         Leans groups = new Leans(true, groupRow);
         return new Leans(
                 areReal
                         && hasSameGroups
                         && windows.ranking() == null
-                        && staysTrue(windows.filter())
-                        && groups.staysTrue(windows.having()),
+                        && staysTrue(windows.filter(), presumesSigns)
+                        && groups.staysTrue(windows.having(), presumesSigns),
                 windows.outputs().stream().map(groups::of).toList());
     }
 
@@ -117,7 +119,7 @@ public record Leans(boolean areReal, List<Lean> columns) {
                 : argument.under(aggregate.kind());
     }
 
-    private Lean of(Expr value) {
+    Lean of(Expr value) {
         if (value instanceof Expr.Input input) {
             return at(input.index());
         }
@@ -132,14 +134,14 @@ public record Leans(boolean areReal, List<Lean> columns) {
             case MULTIPLY -> call.operands().stream().anyMatch(operand -> numberIn(operand) > 0);
             case DIVIDE -> numberIn(call.operands().get(1)) > 0;
             case ROUND, FLOOR, CEIL -> operands.stream().skip(1).allMatch(Lean::isExact);
-            case ADD -> operands.stream().allMatch(operand -> operand.way() == Lean.Way.SUM);
+            case ADD -> operands.stream().allMatch(operand -> operand.way().grows());
             default -> false;
         };
-        return all.way() == Lean.Way.NONE || keepsItsWay ? all : Lean.ANY;
+        return all.way().stays() || keepsItsWay ? all : Lean.ANY;
     }
 
     /** Whether a row that passes would also pass with its whole window's values. */
-    private boolean staysTrue(Expr condition) {
+    private boolean staysTrue(Expr condition, boolean presumesSigns) {
         if (of(condition).isExact()) {
             return true;
         }
@@ -151,7 +153,7 @@ public record Leans(boolean areReal, List<Lean> columns) {
                 || operator == Operator.OR
                 || operator == Operator.AMONG_ON_TIME
                 || operator == Operator.AMONG_LATE) {
-            return call.operands().stream().allMatch(this::staysTrue);
+            return call.operands().stream().allMatch(operand -> staysTrue(operand, presumesSigns));
         }
         boolean isAbove = operator == Operator.GREATER || operator == Operator.GREATER_OR_EQUAL;
         boolean isBelow = operator == Operator.LESS || operator == Operator.LESS_OR_EQUAL;
@@ -163,12 +165,13 @@ public record Leans(boolean areReal, List<Lean> columns) {
                 && (isAbove
                         ? left.way() == Lean.Way.MAX
                                 || (left.way() == Lean.Way.SUM
-                                        && numberIn(call.operands().get(1)) >= 0)
+                                        ? presumesSigns && numberIn(call.operands().get(1)) >= 0
+                                        : left.way().grows())
                         : left.way() == Lean.Way.MIN);
     }
 
     /** NaN unless it is a literal number. */
-    private static double numberIn(Expr value) {
+    static double numberIn(Expr value) {
         if (value instanceof Expr.LongLiteral whole) {
             return (double) whole.value();
         }

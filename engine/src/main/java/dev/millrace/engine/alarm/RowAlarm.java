@@ -44,6 +44,10 @@ public final class RowAlarm extends ConditionAlarm {
     private long filteredThrough = Long.MIN_VALUE;
 
     private boolean readsWrongValues;
+    private boolean readsPresumedRows;
+
+    /** The end of the latest window whose rows were only presumed. */
+    private long presumedAt = Long.MIN_VALUE;
 
     public RowAlarm(
             QueryPlan.Alarm plan,
@@ -89,13 +93,16 @@ public final class RowAlarm extends ConditionAlarm {
 
     @Override
     public void readPartialRows(Leans rows) {
-        readsWrongValues = !isStamped() && !rows.areExact();
+        PartialRows partial = PartialRows.of(rows);
+        readsWrongValues = !isStamped() && !partial.leans().areExact();
+        readsPresumedRows = partial.arePresumed();
     }
 
     /** Such a row stands until the key's next, so a wrong one is skipped, and told if it may have mattered. */
     @Override
     public boolean takePartial(Readings readings) {
         if (!readsWrongValues) {
+            presumedAt = readsPresumedRows ? readings.end() : presumedAt;
             return take(readings);
         }
         if (IntStream.range(0, readings.count()).anyMatch(row -> judge.meets(rule.raise(), readings, row))) {
@@ -198,7 +205,7 @@ public final class RowAlarm extends ConditionAlarm {
 
     private void noteMarks(KeyState state, long end) {
         long from = grid.startOf(end);
-        state.holdHasGap |= marks.overlap(state.onHold ? Math.min(from, state.since) : from, end);
+        state.holdHasGap |= end == presumedAt || marks.overlap(state.onHold ? Math.min(from, state.since) : from, end);
     }
 
     @Override

@@ -6,6 +6,7 @@ import dev.millrace.engine.alarm.WindowReading.Part;
 import dev.millrace.engine.time.RuleChange;
 import dev.millrace.engine.time.Stretches;
 import dev.millrace.engine.time.WindowGrid;
+import dev.millrace.engine.time.rules.Level10;
 import dev.millrace.engine.time.rules.Level2;
 import dev.millrace.engine.time.rules.Level3;
 import dev.millrace.engine.time.rules.Level5;
@@ -60,8 +61,8 @@ public final class WindowAlarm extends ConditionAlarm {
     private final WindowGrid grid;
     private final QueryPlan.Windowed windows;
     private final WindowReading shape;
-    private final Turns raiseTurns;
-    private final Turns clearTurns;
+    private final IncompleteWindows verdicts;
+    private final EarlierTrials trials;
     private final long completeFrom;
     private final @Nullable KeyFilter tables;
 
@@ -95,10 +96,8 @@ public final class WindowAlarm extends ConditionAlarm {
     /** The keys of the block in hand that the filter shuts out, once that has been asked. */
     private @Nullable Set<Key> shutOut;
 
-    /** Of its partial windows' readings. Null unless they hold rows of an input's partial windows. */
-    private @Nullable Leans leans;
-
-    private WindowReading partialShape;
+    /** Whether its partial windows hold rows of an input's partial windows. */
+    private boolean readsPartialRows;
 
     public WindowAlarm(
             QueryPlan.Alarm plan,
@@ -121,9 +120,8 @@ public final class WindowAlarm extends ConditionAlarm {
         this.buffer = buffer;
         grid = WindowGrid.of(plan);
         shape = new WindowReading(windows, rule.keyCount());
-        partialShape = shape;
-        raiseTurns = new Turns(rule.raise().condition(), shape::isBent);
-        clearTurns = new Turns(rule.clear().condition(), shape::isBent);
+        verdicts = new IncompleteWindows(plan, filter, judge);
+        trials = new EarlierTrials(plan, shape, judge, log.rules());
         completeFrom = query.completeFrom();
         decidingRows = plan.judgesRows() ? new DecidingRows(rule, judge) : null;
         startsAt = query.startsAt();
@@ -142,8 +140,9 @@ public final class WindowAlarm extends ConditionAlarm {
 
     @Override
     public void readPartialRows(Leans rows) {
-        leans = rows.through(windows);
-        partialShape = new WindowReading(leans, rule.keyCount());
+        readsPartialRows = true;
+        verdicts.readPartialRows(PartialRows.of(rows));
+        trials.readPartialRows(rows.through(windows));
     }
 
     @Override
@@ -425,30 +424,30 @@ public final class WindowAlarm extends ConditionAlarm {
         boolean keepsCountdowns = log.rules().appliesToClose(Level5.MARKED_WINDOWS_BREAK_NO_COUNTDOWN, end);
         boolean wouldBreak = keepsCountdowns && (onArrival || onResults) && state.onHold && !awaited;
         boolean surplus = log.outages().endOfGapAt(start) > start || (wouldBreak && delays.overlap(from, end));
-        WindowReading bent = isPartial ? partialShape : shape;
-        Leans leaning = isPartial ? leans : null;
-        BooleanSupplier isExplained = () -> (keepsCountdowns && awaited)
-                ? !isSure(state, bent, readings, row, surplus)
-                : bent.gapCouldExplain(
-                        readings,
-                        row,
-                        surplus,
-                        log.rules().appliesToClose(Level6.GAPS_ARE_TRACED_THROUGH_CONDITIONS, end),
-                        verdict);
+        boolean hasBounds = log.rules().appliesToClose(Level10.INCOMPLETE_WINDOWS_ARE_BOUNDED, end);
+        Trust trust;
         // A mere delay keeps no key from changing, since a greedy producer can cause one.
-        boolean doubtful = (gap || isPartial || (marked && wouldBreak))
-                && (empty
-                        || (onResults && wouldBreak && marked)
-                        || (leaning != null && !canJudge(state, leaning))
-                        || judge.uncounted(isExplained));
+        if (!(gap || isPartial || (marked && wouldBreak))) {
+            trust = Trust.CERTAIN;
+        } else if (empty || (onResults && wouldBreak && marked)) {
+            trust = Trust.NONE;
+        } else if (hasBounds && !awaited && !state.onHold) {
+            trust = Trust.PRESUMED;
+        } else {
+            trust = judge.uncounted(() -> hasBounds
+                    ? verdicts.trustIn(state, awaited, readings, row, isPartial, surplus)
+                    : trials.trustIn(state, awaited, verdict, readings, row, isPartial, surplus));
+        }
+        boolean doubtful = trust == Trust.NONE;
         boolean followsMark =
                 state.heldBack || (onArrival && marks.overlap(isPartial ? from : start - grid.slideMs(), end));
         state.heldBack = doubtful && awaited && gap;
         state.holdHasGap = marks.overlap(from, end) || (state.onHold && state.holdHasGap);
-        if (isPartial && awaited && !doubtful && readsSample(state)) {
+        // A hold that stands still might have been broken.
+        if (isPartial && (doubtful ? hasBounds && state.onHold : awaited && trust == Trust.PRESUMED)) {
             state.holdHasGap = true;
         }
-        if (leaning != null && awaited && doubtful) {
+        if (isPartial && readsPartialRows && awaited && doubtful) {
             noteMiss();
         }
         if (!doubtful) {
@@ -464,44 +463,6 @@ public final class WindowAlarm extends ConditionAlarm {
             state.pausedMs += end - state.latest;
             state.latest = end;
         }
-    }
-
-    /** Whether the key's next change rests on a mean or the like, which earlier rows could have moved either way. */
-    private boolean readsSample(KeyState state) {
-        Leans leaning = leans;
-        if (leaning == null) {
-            return conditionsOf(state).anyMatch(condition -> shape.reads(condition, Part.OTHER));
-        }
-        // A key clears only if all its rows would, and some may be missing.
-        return (decidingRows != null && state.isRaised()) || conditionsOf(state).anyMatch(leaning::readsSample);
-    }
-
-    private boolean canJudge(KeyState state, Leans leaning) {
-        return leaning.areExactBefore(rule.keyCount()) && conditionsOf(state).allMatch(leaning::canJudge);
-    }
-
-    /** Those on which the key's next change rests. */
-    private Stream<Expr> conditionsOf(KeyState state) {
-        Expr raises = rule.raise().condition();
-        return state.isRaised() ? Stream.of(raises, rule.clear().condition()) : Stream.of(raises);
-    }
-
-    /** Whether the key's awaited verdict stands, whatever a gap did to the window. */
-    private boolean isSure(KeyState state, WindowReading bent, Readings readings, int row, boolean surplus) {
-        if (log.rules().appliesToClose(Level6.GAPS_ARE_TRACED_THROUGH_CONDITIONS, readings.end())) {
-            Expr raises = rule.raise().condition();
-            Expr clears = new Expr.Call(
-                    Operator.CASE,
-                    List.of(raises, BentValues.FALSE, rule.clear().condition()),
-                    ColumnType.BOOLEAN);
-            boolean judgesTrends = log.rules().appliesToClose(Level7.GAPS_ARE_JUDGED_BY_TRENDS, readings.end());
-            return bent.staysTrue(state.isRaised() ? clears : raises, readings, row, surplus, judgesTrends, judge);
-        }
-        Predicate<Expr> meets = condition -> judge.meets(condition, readings, row);
-        return state.isRaised()
-                ? shape.stays(raiseTurns, Turns.Holds.NEVER, readings, row, surplus, meets)
-                        && shape.stays(clearTurns, Turns.Holds.ALWAYS, readings, row, surplus, meets)
-                : shape.stays(raiseTurns, Turns.Holds.ALWAYS, readings, row, surplus, meets);
     }
 
     /** Forgets a quiet key, and lets a raised one sleep, once empty windows can do nothing more to it. */

@@ -73,10 +73,10 @@ final class WindowReading {
         this.keyCount = keyCount;
         parts = leans.columns().stream()
                 .map(lean -> switch (lean.way()) {
-                    case SUM -> Part.SUM;
+                    case SUM, COUNT, GROUPS -> Part.SUM;
                     case MAX -> Part.MAX;
                     case MIN -> Part.MIN;
-                    case NONE, ANY -> Part.OTHER;
+                    case NONE, FIXED, ANY -> Part.OTHER;
                 })
                 .toList();
     }

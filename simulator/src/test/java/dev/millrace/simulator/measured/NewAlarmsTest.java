@@ -64,8 +64,28 @@ final class NewAlarmsTest {
     }
 
     @ParameterizedTest
+    @CsvSource(delimiterString = "=>", textBlock = """
+            (SELECT k, SUM(v) AS total FROM HOURS GROUP BY window_end, k) PER k RAISE WHEN total > 5            => true
+            (SELECT k FROM HOURS GROUP BY window_end, k HAVING SUM(v) > 5) PER k RAISE WHEN COUNT(*) > 0        => true
+            (SELECT k FROM HOURS GROUP BY window_end, k HAVING COUNT(*) > 2) PER k RAISE WHEN COUNT(*) > 0      => false
+            (SELECT k, SUM(n) AS m FROM trips GROUP BY window_end, k) PER k RAISE WHEN m >= 3                   => false
+            trips RAISE WHEN SUM(n) / COUNT(*) >= 3                                                             => true
+            trips RAISE WHEN SUM(mean) / COUNT(*) < 9000                                                        => true
+            HOURS PER k RAISE WHEN INCREASE(v * 0.5) > 2                                                        => true
+            HOURS PER k RAISE WHEN TIME_WEIGHTED_AVG(v) > 6000                                                  => true
+            HOURS PER k RAISE WHEN TIME_WEIGHTED_AVG(v) < 9000                                                  => true
+            """)
+    void aRaiseThatRestsOnASignOrAMeanIsMarkedInEveryLayer(String alarm, boolean isMarked) {
+        assertThat(raisedAfter(TRIPS + "CREATE ALARM q ON " + alarm.replace("HOURS", "HOP(s, ts" + HOUR))).isOne();
+        assertThat(linesOf(ResultLine.Window.class)).map(ResultLine.Window::gap).containsExactly(isMarked);
+        assertThat(desk.raised("q").get(0).keys().gap()).isEqualTo(isMarked);
+    }
+
+    @ParameterizedTest
     @ValueSource(
             strings = {
+                "trips RAISE WHEN SUM(n) / COUNT(*) < 100",
+                "(SELECT k, SUM(v) FILTER (WHERE v < 0) AS total FROM HOP(s, ts" + HOUR + " GROUP BY window_end, k) PER k RAISE WHEN COALESCE(total, 0) < 5",
                 "trips PER k RAISE WHEN n < 100",
                 "trips PER k RAISE WHEN top < 9000",
                 "(SELECT k, n - LAG(n) OVER (PARTITION BY k ORDER BY window_end) AS step FROM trips) PER k RAISE WHEN step > 0",
@@ -77,6 +97,25 @@ final class NewAlarmsTest {
     void oneThatEarlierRowsCouldUndoIsToldAsALoss(String alarm) {
         assertThat(raisedAfter(TRIPS + "CREATE ALARM q ON " + alarm)).isZero();
         assertThat(linesOf(ResultLine.Lost.class)).isNotEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "INCREASE(v) < 100",
+                "COALESCE(INCREASE(NULLIF(v, v)), 0) < 1",
+                "COALESCE(TIME_WEIGHTED_AVG(NULLIF(v, v)), 0) < 1"
+            })
+    void aLowUseWaitsForAWholeWindow(String condition) {
+        assertThat(raisedAfter("CREATE ALARM q ON HOP(s, ts" + HOUR + " PER k RAISE WHEN " + condition)).isZero();
+    }
+
+    @Test
+    void aRowThatStandsIsMarkedIfItPassedByAHighSum() {
+        assertThat(raisedAfter("CREATE QUERY high AS SELECT k FROM HOP(s, ts" + HOUR + " GROUP BY window_end, k HAVING SUM(v) > 5;"
+                + "CREATE ALARM q ON (SELECT k, LAG(k) OVER (PARTITION BY k ORDER BY window_end) AS was FROM high) PER k RAISE WHEN k = 1"))
+                .isOne();
+        assertThat(desk.raised("q").get(0).keys().gap()).isTrue();
     }
 
     @Test

@@ -8,6 +8,11 @@ import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.engine.alarm.Leans;
 import dev.millrace.engine.time.WindowGrid;
 import dev.millrace.engine.time.rules.Level9;
+import dev.millrace.engine.alarm.PartialRows;
+import dev.millrace.engine.time.rules.Level10;
+import dev.millrace.sql.plan.QueryPlan;
+import dev.millrace.cluster.view.StreamInfo;
+import dev.millrace.records.Name;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -69,28 +74,39 @@ public final class StartMarks {
         if (isWhole) {
             return Optional.of(new Change.RowsWhole(stream.streamId()));
         }
-        List<Leans> inputs = IntStream.range(0, stream.lives().length)
-                .mapToObj(input -> leansOf(stream, input))
+        List<PartialRows> inputs = IntStream.range(0, stream.lives().length)
+                .mapToObj(input -> rowsOf(stream, input))
                 .toList();
-        return Optional.of(new Change.RowsLean(stream.streamId(), Leans.of(stream.plan(), inputs)));
+        return Optional.of(new Change.RowsLean(stream.streamId(), PartialRows.leansOf(stream.plan(), inputs)));
     }
 
-    private Leans leansOf(DerivedStream stream, int input) {
+    private PartialRows rowsOf(DerivedStream stream, int input) {
         QueryInfo query = stream.input(input, view.catalog());
         if (query == null || query.registration().takesOver()) {
             // The definition that it replaces gives the first windows.
-            return Leans.UNKNOWN;
+            return PartialRows.UNKNOWN;
         }
         WindowGrid grid =
                 WindowGrid.of(stream.plan().inputs().get(input).cadence().asRead());
         if (grid.lastPartialEnd(query.completeFrom())
                 < view.derived().state(stream.streamId()).place().through()) {
-            return Leans.EXACT;
+            return PartialRows.EXACT;
         }
         Leans read = view.derived().givesWholeRowsTo(query, view.catalog())
                 ? Leans.EXACT
                 : view.derived().leansOf(query.registration().streamId());
-        return read == null ? Leans.UNKNOWN : read.through(query.registration().wholePlan());
+        if (read == null) {
+            return PartialRows.UNKNOWN;
+        }
+        QueryPlan plan = query.registration().wholePlan();
+        return view.follows(Level10.INCOMPLETE_WINDOWS_ARE_BOUNDED)
+                ? PartialRows.of(read).through(plan, this::keyColumnsOf)
+                : new PartialRows(read.through(plan), false);
+    }
+
+    private List<Integer> keyColumnsOf(String table) {
+        StreamInfo joined = view.catalog().stream(new Name(table, true));
+        return joined == null ? List.of() : joined.schema().key();
     }
 
     private boolean givesOnlyWholeRows(QueryInfo query) {
