@@ -151,7 +151,7 @@ class Silent:
 
 @dataclass(frozen=True)
 class OnWindows:
-    """Raises and clears on each second's sum. Missing rows cannot explain either, even in a partial window, but rows from before the window can."""
+    """Raises and clears on each second's sum. Missing rows are presumed not to undo either, but rows from before the window may."""
 
     key = "small"
     size = 1000

@@ -229,9 +229,14 @@ def _may_delay(evidence, start, end):
     return stalled or holds.may_have_had_a_backlog(start, end) or holds.may_not_have_waited(start, end)
 
 
+def _rests_on_a_sign(evidence, line):
+    """The rows before an alarm's partial window could turn its sum, so a change there is marked for that alone."""
+    return "partial" in line and isinstance(ALARMS.get(evidence.life_of(line).template), OnWindows)
+
+
 def only_gaps_mark_windows(evidence):
     for line, is_markable in _windows(evidence):
-        if "gap" in line:
+        if "gap" in line and not _rests_on_a_sign(evidence, line):
             kept = is_markable and _quiet_stretches(evidence, line)
             if evidence.is_measured(line):
                 kept = kept or evidence.holds.may_not_have_waited(line["window_start"], line["window_end"] + DELAY_MS)
@@ -252,7 +257,7 @@ def every_gap_marks_its_windows(evidence):
     proved = {
         stretches[0]
         for line, stretches in windows
-        if "gap" in line and len(stretches) == 1
+        if "gap" in line and len(stretches) == 1 and not _rests_on_a_sign(evidence, line)
         # A short election need not be marked, so a delay elsewhere in the window may be all that its mark means.
         if stretches[0] in evidence.ticks.quiet or not _may_have_been_delayed(evidence, line)
     }

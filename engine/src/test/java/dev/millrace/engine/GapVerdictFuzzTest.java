@@ -3,13 +3,13 @@ package dev.millrace.engine;
 import static dev.millrace.engine.AlarmRig.row;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.millrace.records.MillraceException;
 import dev.millrace.engine.window.WindowLimits;
+import dev.millrace.records.MillraceException;
 import java.util.Arrays;
-import java.util.stream.Stream;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Conditions of any form are judged in a window that is partial or has a gap. A failure there would stop a whole shard. */
@@ -80,7 +80,10 @@ class GapVerdictFuzzTest {
             certain++;
             for (int trial = 0; trial < 8; trial++) {
                 Object[][] missing = rows(1 + random.nextInt(4));
-                assertThat(rigFor(condition).send(1000, missing).send(5000, seen).changesBy(10_000))
+                assertThat(rigFor(condition)
+                                .send(1000, missing)
+                                .send(5000, seen)
+                                .changesBy(10_000))
                         .as("%s on %s after %s", condition, Arrays.deepToString(seen), Arrays.deepToString(missing))
                         .hasSize(1);
             }
@@ -119,7 +122,9 @@ class GapVerdictFuzzTest {
     private static AlarmRig rigFor(String condition, long startsAt) {
         return new AlarmRig(
                 "k INT, v DOUBLE, n BIGINT, t VARCHAR, seen TIMESTAMP",
-                "ON TUMBLE(s, accepted_at, INTERVAL '10' SECOND) PER k RAISE WHEN COUNT(*) > -1 AND " + condition, startsAt, WindowLimits.DEFAULT);
+                "ON TUMBLE(s, accepted_at, INTERVAL '10' SECOND) PER k RAISE WHEN COUNT(*) > -1 AND " + condition,
+                startsAt,
+                WindowLimits.DEFAULT);
     }
 
     private static AlarmRig send(AlarmRig rig) {

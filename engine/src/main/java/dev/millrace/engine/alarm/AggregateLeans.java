@@ -9,8 +9,8 @@ import dev.millrace.sql.plan.Operator;
 import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.sql.plan.QueryPlan.Sequence.Register;
 import java.util.List;
-import java.util.stream.Stream;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** What missing rows would do to each aggregate of a window, from the tenth edition on. */
 final class AggregateLeans {
@@ -31,7 +31,8 @@ final class AggregateLeans {
         aggregates = windows.aggregates();
         constants = new GroupConstants(windows, tableKeys);
         countsGroups = aggregates.stream()
-                .anyMatch(each -> !each.kind().isCount() && rows.of(each.argument()).way().grows());
+                .anyMatch(each ->
+                        !each.kind().isCount() && rows.of(each.argument()).way().grows());
         weighsTime = aggregates.stream().anyMatch(each -> each.kind() == Aggregate.Kind.LATER_SUM);
     }
 
@@ -54,10 +55,12 @@ final class AggregateLeans {
         if (argument.isExact() && isRowOfKey(aggregate.argument())) {
             return FIXED;
         } else if ((kind == Aggregate.Kind.MIN || kind == Aggregate.Kind.MAX) && isStep(aggregate.argument())) {
-            // INCREASE is NULL if its extreme steps are in doubt. The missing steps are presumed to be as sound as the others.
+            // INCREASE is NULL if its extreme steps are in doubt. The missing steps are presumed to be as sound as the
+            // others.
             return argument.sampled();
         } else if (weighsTime) {
-            // The parts of TIME_WEIGHTED_AVG move together, as a mean. Those that it carries into the window may be NULL though it has readings.
+            // The parts of TIME_WEIGHTED_AVG move together, as a mean. Those that it carries into the window may be
+            // NULL though it has readings.
             boolean isTime = aggregate.type() == ColumnType.TIMESTAMP;
             if (isTime && hasBothExtremes(aggregate.argument())) {
                 return argument.sampled();
@@ -69,7 +72,8 @@ final class AggregateLeans {
     }
 
     private boolean hasBothExtremes(Expr value) {
-        return Stream.of(Aggregate.Kind.MIN, Aggregate.Kind.MAX).allMatch(kind -> aggregates.contains(new Aggregate(kind, value, value.type())));
+        return Stream.of(Aggregate.Kind.MIN, Aggregate.Kind.MAX)
+                .allMatch(kind -> aggregates.contains(new Aggregate(kind, value, value.type())));
     }
 
     /** Whether an INCREASE adds these values up, less those that stand for an unknown step. */
@@ -78,11 +82,14 @@ final class AggregateLeans {
                 ? new Expr.DoubleLiteral(Register.UNKNOWN_DOUBLE)
                 : new Expr.LongLiteral(Register.UNKNOWN_INTEGER, value.type());
         Expr known = new Expr.Call(Operator.NULLIF, List.of(value, unknown), value.type());
-        return aggregates.stream().anyMatch(each -> each.kind() == Aggregate.Kind.SUM && Exprs.firstCall(each.argument(), known::equals) != null);
+        return aggregates.stream()
+                .anyMatch(each ->
+                        each.kind() == Aggregate.Kind.SUM && Exprs.firstCall(each.argument(), known::equals) != null);
     }
 
     /** MAX(f.rating) is how a rule reads a table's value. More rows would only repeat it, if they are all joined to one row. */
     private boolean isRowOfKey(Expr argument) {
-        return Exprs.firstCall(argument, call -> call.operator() == Operator.LOOKUP) != null && constants.include(argument);
+        return Exprs.firstCall(argument, call -> call.operator() == Operator.LOOKUP) != null
+                && constants.include(argument);
     }
 }

@@ -46,15 +46,23 @@ final class EarlierTrials {
     }
 
     /** The verdict is whether the reading meets the key's awaited condition, as it stands when that is asked. */
-    Trust trustIn(KeyState state, boolean awaited, BooleanSupplier verdict, Readings readings, int row, boolean isPartial, boolean surplus) {
+    Trust trustIn(
+            KeyState state,
+            boolean awaited,
+            BooleanSupplier verdict,
+            Readings readings,
+            int row,
+            boolean isPartial,
+            boolean surplus) {
         if (isPartial && leans != null && !canJudge(state, leans)) {
             return Trust.NONE;
         }
         WindowReading bent = isPartial ? partialShape : shape;
         boolean traces = rules.appliesToClose(Level6.GAPS_ARE_TRACED_THROUGH_CONDITIONS, readings.end());
-        boolean isExplained = awaited && rules.appliesToClose(Level5.MARKED_WINDOWS_BREAK_NO_COUNTDOWN, readings.end())
-                ? !isSure(state, bent, readings, row, surplus)
-                : bent.gapCouldExplain(readings, row, surplus, traces, verdict);
+        boolean isExplained =
+                (awaited && rules.appliesToClose(Level5.MARKED_WINDOWS_BREAK_NO_COUNTDOWN, readings.end()))
+                        ? !isSure(state, bent, readings, row, surplus)
+                        : bent.gapCouldExplain(readings, row, surplus, traces, verdict);
         return isExplained ? Trust.NONE : readsSample(state) ? Trust.PRESUMED : Trust.CERTAIN;
     }
 
@@ -81,7 +89,8 @@ final class EarlierTrials {
     private boolean isSure(KeyState state, WindowReading bent, Readings readings, int row, boolean surplus) {
         if (rules.appliesToClose(Level6.GAPS_ARE_TRACED_THROUGH_CONDITIONS, readings.end())) {
             boolean judgesTrends = rules.appliesToClose(Level7.GAPS_ARE_JUDGED_BY_TRENDS, readings.end());
-            return bent.staysTrue(IncompleteWindows.awaitedBy(state, rule), readings, row, surplus, judgesTrends, judge);
+            return bent.staysTrue(
+                    IncompleteWindows.awaitedBy(state, rule), readings, row, surplus, judgesTrends, judge);
         }
         Predicate<Expr> meets = condition -> judge.meets(condition, readings, row);
         return state.isRaised()

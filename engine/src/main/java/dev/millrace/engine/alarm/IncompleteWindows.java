@@ -53,7 +53,8 @@ final class IncompleteWindows {
             return Trust.NONE;
         }
         Expr change = awaitedBy(state, rule);
-        MissingRows missing = new MissingRows(readingsOfWindow, awaited ? change : unless(change, Literals.TRUE), readings, row, judge);
+        MissingRows missing = new MissingRows(
+                readingsOfWindow, awaited ? change : unless(change, Literals.TRUE), readings, row, judge);
         // A key clears only if all its rows would, and some may be missing.
         boolean needsAllRows = plan.judgesRows() && state.isRaised();
         if (!surplus && !needsAllRows && missing.cannotUndoIt()) {

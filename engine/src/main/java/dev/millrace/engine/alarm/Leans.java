@@ -165,7 +165,8 @@ public record Leans(boolean areReal, List<Lean> columns) {
                 && (isAbove
                         ? left.way() == Lean.Way.MAX
                                 || (left.way() == Lean.Way.SUM
-                                        ? presumesSigns && numberIn(call.operands().get(1)) >= 0
+                                        ? presumesSigns
+                                                && numberIn(call.operands().get(1)) >= 0
                                         : left.way().grows())
                         : left.way() == Lean.Way.MIN);
     }

@@ -81,7 +81,9 @@ final class MissingRows {
             return anything(column);
         }
         return switch (lean.way()) {
-            case COUNT, GROUPS -> Range.multiples(hasNothing(column) ? new Interval(0, 1) : numberOf(column), CONCEIVABLE, column.type()).unscaled();
+            case COUNT, GROUPS ->
+                Range.multiples(hasNothing(column) ? new Interval(0, 1) : numberOf(column), CONCEIVABLE, column.type())
+                        .unscaled();
             case MAX -> Range.atLeast(value);
             case MIN -> Range.atMost(value);
             case NONE, SUM, FIXED, ANY -> anything(column);
@@ -102,7 +104,8 @@ final class MissingRows {
             return false;
         }
         Range own = Range.multiples(numberOf(extreme), MORE, extreme.type());
-        return shows(column -> column.equals(extreme) ? own : ranges.apply(column).unscaled(), MORE, false);
+        return shows(
+                column -> column.equals(extreme) ? own : ranges.apply(column).unscaled(), MORE, false);
     }
 
     private Range presumedRangeOf(Expr.Input column, Growth growth, Interval factor) {
@@ -131,7 +134,9 @@ final class MissingRows {
             return Range.of(valueOf(column));
         }
         return Range.multiples(
-                hasNothing(column) ? new Interval(way == Lean.Way.SUM ? -1 : 0, 1) : numberOf(column), factor, column.type());
+                hasNothing(column) ? new Interval(way == Lean.Way.SUM ? -1 : 0, 1) : numberOf(column),
+                factor,
+                column.type());
     }
 
     private boolean hasNothing(Expr.Input column) {
@@ -144,11 +149,13 @@ final class MissingRows {
     }
 
     private boolean shows(Function<Expr.Input, Range> ranges, Interval factor, boolean expectsFaults) {
-        return new Proof(ranges, factor, expectsFaults, call -> judge.valueOf(call, readings, row), judge.effort).shows(condition);
+        return new Proof(ranges, factor, expectsFaults, call -> judge.valueOf(call, readings, row), judge.effort)
+                .shows(condition);
     }
 
     private boolean reads(Predicate<Lean.Way> way) {
-        return values.keySet().stream().anyMatch(column -> way.test(leanOf(column).way()));
+        return values.keySet().stream()
+                .anyMatch(column -> way.test(leanOf(column).way()));
     }
 
     private Lean leanOf(Expr.Input column) {

@@ -39,7 +39,8 @@ public record PartialRows(Leans leans, boolean arePresumed) {
         AggregateLeans aggregates = new AggregateLeans(windows, leans, tableKeys);
         return new PartialRows(
                 leans.throughWindows(windows, aggregates::of, true),
-                arePresumed || !leans.throughWindows(windows, aggregates::of, false).areReal());
+                arePresumed
+                        || !leans.throughWindows(windows, aggregates::of, false).areReal());
     }
 
     private static Leans numbered(Leans stream, Lean number) {

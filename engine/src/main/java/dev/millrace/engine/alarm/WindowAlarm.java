@@ -2,7 +2,6 @@ package dev.millrace.engine.alarm;
 
 import dev.millrace.engine.RaisedNow;
 import dev.millrace.engine.RegisteredQuery;
-import dev.millrace.engine.alarm.WindowReading.Part;
 import dev.millrace.engine.time.RuleChange;
 import dev.millrace.engine.time.Stretches;
 import dev.millrace.engine.time.WindowGrid;
@@ -10,11 +9,8 @@ import dev.millrace.engine.time.rules.Level10;
 import dev.millrace.engine.time.rules.Level2;
 import dev.millrace.engine.time.rules.Level3;
 import dev.millrace.engine.time.rules.Level5;
-import dev.millrace.engine.time.rules.Level6;
-import dev.millrace.engine.time.rules.Level7;
 import dev.millrace.engine.time.rules.Level8;
 import dev.millrace.engine.time.rules.Level9;
-import dev.millrace.records.ColumnType;
 import dev.millrace.records.ResultValues;
 import dev.millrace.records.Watermark;
 import dev.millrace.records.wire.ByteReader;
@@ -22,16 +18,13 @@ import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.AlarmRule;
 import dev.millrace.sql.plan.Expr;
-import dev.millrace.sql.plan.Operator;
 import dev.millrace.sql.plan.QueryPlan;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

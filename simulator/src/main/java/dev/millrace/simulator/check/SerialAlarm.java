@@ -143,9 +143,11 @@ final class SerialAlarm {
                 boolean isWary = isShort || (marked && state != null && state.timing && !isAwaited(reading, state));
                 if (!isShutOut(reading.rank(), end) && !(isWary && couldBeTheGap(reading, state, surplus))) {
                     missed.remove(state);
-                    takeWindow(reading, end, marked, window.slideMs());
-                } else if (start < seen && !marked) {
+                    // Each change rests on the sum's sign, which the rows before a partial window could turn.
+                    takeWindow(reading, end, marked || (start < seen && isAwaited(reading, state)), window.slideMs());
+                } else if (start < seen && !marked && state != null) {
                     missed.remove(state); // Its hold stands still.
+                    state.sawGap = true;
                 }
             }
             dropShutOut(end, end);
@@ -184,14 +186,14 @@ final class SerialAlarm {
     }
 
     /**
-     * Worked out for this rule. More rows leave a sum's sign alone, make a sum of 0 positive, and make any count over 1.
+     * Worked out for this rule. More rows leave a sum's sign alone, may give a sum of 0 either sign, and make any count over 1.
      * Fewer make both 0, which neither raises nor clears.
      */
     private static boolean couldBeTheGap(Reading reading, @Nullable KeyState state, boolean surplus) {
         boolean raised = state != null && state.raised;
         boolean verdict = isAwaited(reading, state);
-        boolean withMoreRows = raised ? reading.sumSign() < 0 : reading.sumSign() >= 0;
-        return verdict != withMoreRows || (surplus && verdict);
+        boolean withMoreRows = raised ? reading.sumSign() < 0 : reading.sumSign() > 0;
+        return reading.sumSign() == 0 || verdict != withMoreRows || (surplus && verdict);
     }
 
     private static boolean isAwaited(Reading reading, @Nullable KeyState state) {

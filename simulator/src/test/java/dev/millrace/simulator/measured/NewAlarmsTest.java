@@ -76,7 +76,8 @@ final class NewAlarmsTest {
             HOURS PER k RAISE WHEN TIME_WEIGHTED_AVG(v) < 9000                                                  => true
             """)
     void aRaiseThatRestsOnASignOrAMeanIsMarkedInEveryLayer(String alarm, boolean isMarked) {
-        assertThat(raisedAfter(TRIPS + "CREATE ALARM q ON " + alarm.replace("HOURS", "HOP(s, ts" + HOUR))).isOne();
+        assertThat(raisedAfter(TRIPS + "CREATE ALARM q ON " + alarm.replace("HOURS", "HOP(s, ts" + HOUR)))
+                .isOne();
         assertThat(linesOf(ResultLine.Window.class)).map(ResultLine.Window::gap).containsExactly(isMarked);
         assertThat(desk.raised("q").get(0).keys().gap()).isEqualTo(isMarked);
     }
@@ -85,7 +86,8 @@ final class NewAlarmsTest {
     @ValueSource(
             strings = {
                 "trips RAISE WHEN SUM(n) / COUNT(*) < 100",
-                "(SELECT k, SUM(v) FILTER (WHERE v < 0) AS total FROM HOP(s, ts" + HOUR + " GROUP BY window_end, k) PER k RAISE WHEN COALESCE(total, 0) < 5",
+                "(SELECT k, SUM(v) FILTER (WHERE v < 0) AS total FROM HOP(s, ts" + HOUR
+                        + " GROUP BY window_end, k) PER k RAISE WHEN COALESCE(total, 0) < 5",
                 "trips PER k RAISE WHEN n < 100",
                 "trips PER k RAISE WHEN top < 9000",
                 "(SELECT k, n - LAG(n) OVER (PARTITION BY k ORDER BY window_end) AS step FROM trips) PER k RAISE WHEN step > 0",
@@ -107,13 +109,17 @@ final class NewAlarmsTest {
                 "COALESCE(TIME_WEIGHTED_AVG(NULLIF(v, v)), 0) < 1"
             })
     void aLowUseWaitsForAWholeWindow(String condition) {
-        assertThat(raisedAfter("CREATE ALARM q ON HOP(s, ts" + HOUR + " PER k RAISE WHEN " + condition)).isZero();
+        assertThat(raisedAfter("CREATE ALARM q ON HOP(s, ts" + HOUR + " PER k RAISE WHEN " + condition))
+                .isZero();
     }
 
     @Test
     void aRowThatStandsIsMarkedIfItPassedByAHighSum() {
-        assertThat(raisedAfter("CREATE QUERY high AS SELECT k FROM HOP(s, ts" + HOUR + " GROUP BY window_end, k HAVING SUM(v) > 5;"
-                + "CREATE ALARM q ON (SELECT k, LAG(k) OVER (PARTITION BY k ORDER BY window_end) AS was FROM high) PER k RAISE WHEN k = 1"))
+        assertThat(
+                        raisedAfter(
+                                "CREATE QUERY high AS SELECT k FROM HOP(s, ts" + HOUR
+                                        + " GROUP BY window_end, k HAVING SUM(v) > 5;"
+                                        + "CREATE ALARM q ON (SELECT k, LAG(k) OVER (PARTITION BY k ORDER BY window_end) AS was FROM high) PER k RAISE WHEN k = 1"))
                 .isOne();
         assertThat(desk.raised("q").get(0).keys().gap()).isTrue();
     }

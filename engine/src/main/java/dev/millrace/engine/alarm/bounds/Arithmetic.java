@@ -24,14 +24,21 @@ final class Arithmetic {
             case ADD -> first.plus(last);
             case SUBTRACT -> first.plus(last.negated());
             case MULTIPLY -> first.times(last);
-            case DIVIDE -> first.dividedBy(last).through(value -> isReal ? value : value < 0 ? Math.ceil(value) : Math.floor(value));
+            case DIVIDE ->
+                first.dividedBy(last)
+                        .through(value -> isReal ? value : value < 0 ? Math.ceil(value) : Math.floor(value));
             case NEGATE -> first.negated();
             case ABS -> first.abs();
             case FLOOR -> first.through(Math::floor);
             case CEIL -> first.through(Math::ceil);
             case SQRT -> first.clampedTo(NOT_NEGATIVE).through(Math::sqrt);
             case POWER -> power(first, last);
-            case CAST -> isReal || (call.type() == ColumnType.BIGINT && call.operands().get(0).type() != ColumnType.DOUBLE) ? first : null;
+            case CAST ->
+                isReal
+                                || (call.type() == ColumnType.BIGINT
+                                        && call.operands().get(0).type() != ColumnType.DOUBLE)
+                        ? first
+                        : null;
             case FUNCTION -> valuesOf(Scalar.of(call), first, last);
             default -> null;
         };
@@ -42,7 +49,8 @@ final class Arithmetic {
         boolean leavesDomain = switch (call.operator()) {
             case SQRT -> first.low() < 0;
             case POWER -> first.low() < 0 && !isWhole(last);
-            case FUNCTION -> (Scalar.of(call) == Scalar.ASIN || Scalar.of(call) == Scalar.ACOS) && !isWithin(first, SINES);
+            case FUNCTION ->
+                (Scalar.of(call) == Scalar.ASIN || Scalar.of(call) == Scalar.ACOS) && !isWithin(first, SINES);
             default -> false;
         };
         Interval limits = Calls.argumentsOf(call).get(0).type() == ColumnType.DOUBLE ? DOUBLES : LONGS;
@@ -75,7 +83,10 @@ final class Arithmetic {
             case LN, LOG10 -> first.clampedTo(NOT_NEGATIVE).through(function::valueAt);
             case ASIN, ACOS -> first.clampedTo(SINES).through(function::valueAt);
             case LOG -> first.low() > 1 ? logarithm(last).dividedBy(logarithm(first)) : null;
-            case ATAN2 -> last.low() > 0 || !first.holdsZero() ? first.corners(last, StrictMath::atan2) : new Interval(-Math.PI, Math.PI);
+            case ATAN2 ->
+                last.low() > 0 || !first.holdsZero()
+                        ? first.corners(last, StrictMath::atan2)
+                        : new Interval(-Math.PI, Math.PI);
             default -> null;
         };
     }
@@ -86,7 +97,9 @@ final class Arithmetic {
 
     private static Interval power(Interval base, Interval exponent) {
         if (!isWhole(exponent)) {
-            return base.low() >= 0 || exponent.isPoint() ? base.clampedTo(NOT_NEGATIVE).corners(exponent, StrictMath::pow) : Interval.ALL;
+            return base.low() >= 0 || exponent.isPoint()
+                    ? base.clampedTo(NOT_NEGATIVE).corners(exponent, StrictMath::pow)
+                    : Interval.ALL;
         } else if (exponent.low() % 2 == 0) {
             return base.abs().corners(exponent, StrictMath::pow);
         }

@@ -45,7 +45,9 @@ final class Calls {
     Range apply(Expr.Call call, List<Range> arguments) {
         Scalar scalar = Scalar.calledBy(call);
         if (scalar != null && scalar.family == Scalar.Family.EXTREME) {
-            return arguments.stream().reduce((one, other) -> extreme(call, one, other)).orElseThrow();
+            return arguments.stream()
+                    .reduce((one, other) -> extreme(call, one, other))
+                    .orElseThrow();
         }
         List<List<Span>> combinations = combinationsOf(arguments);
         if (combinations == null) {
@@ -77,7 +79,8 @@ final class Calls {
     private Range extreme(Expr.Call call, Range one, Range other) {
         List<Span> spans = new ArrayList<>();
         for (Span left : one.spans) {
-            other.spans.forEach(right -> spans.add(Scalar.of(call) == Scalar.GREATEST ? left.greatest(right) : left.least(right)));
+            other.spans.forEach(
+                    right -> spans.add(Scalar.of(call) == Scalar.GREATEST ? left.greatest(right) : left.least(right)));
         }
         Range all = scaled(call, List.of(one, other), Range.of(call.type(), spans, false));
         all = one.mayBeNull ? either(all, other) : all;
@@ -134,21 +137,27 @@ final class Calls {
         Interval values = Arithmetic.valuesOf(call, numbers, last);
         if (values != null) {
             return Range.of(
-                    call.type(), List.of(Span.of(values, call.type())), expectsFaults && Arithmetic.mayFault(call, numbers, last));
+                    call.type(),
+                    List.of(Span.of(values, call.type())),
+                    expectsFaults && Arithmetic.mayFault(call, numbers, last));
         }
-        return restStays && Arithmetic.rises(call) ? betweenEnds(call, first.closed(written.get(0).type()), rest) : anything;
+        return restStays && Arithmetic.rises(call)
+                ? betweenEnds(call, first.closed(written.get(0).type()), rest)
+                : anything;
     }
 
     /** For a call that rises. An end at which it faults gives no bound. */
     private Range betweenEnds(Expr.Call call, Span first, List<Span> rest) {
         Expr low = evaluate(call, Objects.requireNonNull(first.low()), rest);
         Expr high = evaluate(call, Objects.requireNonNull(first.high()), rest);
-        Span span = new Span(low instanceof Expr.NullLiteral ? null : low, high instanceof Expr.NullLiteral ? null : high);
+        Span span =
+                new Span(low instanceof Expr.NullLiteral ? null : low, high instanceof Expr.NullLiteral ? null : high);
         return Range.of(call.type(), List.of(span), expectsFaults && (span.low() == null || span.high() == null));
     }
 
     private Expr evaluate(Expr.Call call, Expr first, List<Span> rest) {
-        List<Expr> operands = new ArrayList<>(call.operands().subList(0, call.operands().size() - rest.size() - 1));
+        List<Expr> operands =
+                new ArrayList<>(call.operands().subList(0, call.operands().size() - rest.size() - 1));
         operands.add(first);
         rest.forEach(span -> operands.add(Objects.requireNonNull(span.onlyValue())));
         return evaluator.apply(new Expr.Call(call.operator(), operands, call.type()));

@@ -40,7 +40,12 @@ public final class Proof {
      * @param expectsFaults whether a column may take a value for which a function has none, and so gives NULL
      * @param evaluator gives the value of a call of literals, as a literal
      */
-    public Proof(Function<Expr.Input, Range> columns, Interval factor, boolean expectsFaults, UnaryOperator<Expr> evaluator, Effort effort) {
+    public Proof(
+            Function<Expr.Input, Range> columns,
+            Interval factor,
+            boolean expectsFaults,
+            UnaryOperator<Expr> evaluator,
+            Effort effort) {
         this.columns = columns;
         this.effort = effort;
         calls = new Calls(evaluator, factor, expectsFaults);
@@ -70,7 +75,11 @@ public final class Proof {
     }
 
     private static List<Range> stretchesOf(Subject subject) {
-        List<Expr> cuts = subject.tests.stream().map(test -> test.operands().get(1)).distinct().sorted(Span::compare).toList();
+        List<Expr> cuts = subject.tests.stream()
+                .map(test -> test.operands().get(1))
+                .distinct()
+                .sorted(Span::compare)
+                .toList();
         Range values = subject.range.withoutNull();
         List<Range> stretches = new ArrayList<>();
         Range rest = values;
@@ -136,7 +145,9 @@ public final class Proof {
             mayAllBeNeutral &= truths.mayBe(neutral);
             mayBeNull |= truths.mayBeNull;
         }
-        return decisive.equals(TRUE) ? Range.truths(mayDecide, mayAllBeNeutral, mayBeNull) : Range.truths(mayAllBeNeutral, mayDecide, mayBeNull);
+        return decisive.equals(TRUE)
+                ? Range.truths(mayDecide, mayAllBeNeutral, mayBeNull)
+                : Range.truths(mayAllBeNeutral, mayDecide, mayBeNull);
     }
 
     private static Range not(Range truths) {
@@ -150,7 +161,8 @@ public final class Proof {
     private Range isAmong(Range range, List<Expr> literals) {
         effort.spend((long) literals.size() * range.spans.size());
         boolean mayBeOther = range.spans.stream()
-                .anyMatch(span -> span.onlyValue() == null || literals.stream().noneMatch(each -> span.mayBeIn(0, Span.of(each))));
+                .anyMatch(span -> span.onlyValue() == null
+                        || literals.stream().noneMatch(each -> span.mayBeIn(0, Span.of(each))));
         return Range.truths(literals.stream().anyMatch(range::mayBe), mayBeOther, range.mayBeNull);
     }
 
@@ -195,9 +207,12 @@ public final class Proof {
         Range known = narrowed.isEmpty() ? null : narrowed.get(left);
         Range subject = known != null ? known : rangeOf(left);
         Range truths = calls.compare(call.operator(), subject, rangeOf(right));
-        boolean isConstant = left.type().heldAsLong() ? right instanceof Expr.LongLiteral : right instanceof Expr.DoubleLiteral;
+        boolean isConstant =
+                left.type().heldAsLong() ? right instanceof Expr.LongLiteral : right instanceof Expr.DoubleLiteral;
         if (isConstant && subject.isOfNumbers() && truths.spans.size() > 1) {
-            subjects.computeIfAbsent(left, unused -> new Subject(subject, new LinkedHashSet<>())).tests.add(call);
+            subjects.computeIfAbsent(left, unused -> new Subject(subject, new LinkedHashSet<>()))
+                    .tests
+                    .add(call);
         }
         return truths;
     }

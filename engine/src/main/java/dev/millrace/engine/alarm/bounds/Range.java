@@ -62,7 +62,8 @@ public final class Range {
     }
 
     static Range of(ColumnType type, List<Span> spans, boolean mayBeNull) {
-        List<Span> distinct = spans.size() < 2 ? spans : spans.stream().distinct().toList();
+        List<Span> distinct =
+                spans.size() < 2 ? spans : spans.stream().distinct().toList();
         return new Range(type, distinct.size() > MOST_SPANS ? List.of(hullOf(distinct)) : distinct, mayBeNull, null);
     }
 
@@ -126,7 +127,11 @@ public final class Range {
             return all;
         }
         double degree = Math.max(asScaled().degree(), other.asScaled().degree());
-        return all.scaledAs(new Scaled(degree, asScaled().at(degree, factor).hull(other.asScaled().at(degree, factor))), factor);
+        return all.scaledAs(
+                new Scaled(
+                        degree,
+                        asScaled().at(degree, factor).hull(other.asScaled().at(degree, factor))),
+                factor);
     }
 
     /** For a range that has numbers. */

@@ -14,7 +14,9 @@ import org.jspecify.annotations.Nullable;
 record Scaled(double degree, Interval coefficient) {
     /** The coefficient that the same numbers have at another degree. */
     Interval at(double other, Interval factor) {
-        return other == degree ? coefficient : coefficient.times(factor.through(value -> StrictMath.pow(value, degree - other)));
+        return other == degree
+                ? coefficient
+                : coefficient.times(factor.through(value -> StrictMath.pow(value, degree - other)));
     }
 
     /** Null unless the factor can be taken out of the call. */
@@ -46,7 +48,8 @@ record Scaled(double degree, Interval coefficient) {
             case MULTIPLY -> first.degree + last.degree;
             case DIVIDE -> isReal || first.degree == last.degree ? first.degree - last.degree : Double.NaN;
             case SQRT -> first.degree / 2;
-            case POWER -> last.degree == 0 && last.coefficient.isPoint() ? first.degree * last.coefficient.low() : Double.NaN;
+            case POWER ->
+                last.degree == 0 && last.coefficient.isPoint() ? first.degree * last.coefficient.low() : Double.NaN;
             default -> Double.NaN;
         };
     }

@@ -40,8 +40,12 @@ record Span(@Nullable Expr low, @Nullable Expr high) {
     /** For numbers. Rounded outwards. */
     Interval numbers() {
         return new Interval(
-                low == null ? Double.NEGATIVE_INFINITY : low instanceof Expr.LongLiteral ? atMost(numberOf(low)) : numberOf(low),
-                high == null ? Double.POSITIVE_INFINITY : high instanceof Expr.LongLiteral ? -atMost(-numberOf(high)) : numberOf(high));
+                low == null
+                        ? Double.NEGATIVE_INFINITY
+                        : low instanceof Expr.LongLiteral ? atMost(numberOf(low)) : numberOf(low),
+                high == null
+                        ? Double.POSITIVE_INFINITY
+                        : high instanceof Expr.LongLiteral ? -atMost(-numberOf(high)) : numberOf(high));
     }
 
     /** For numbers. An absent end becomes the furthest that the type can hold. */
@@ -91,7 +95,9 @@ record Span(@Nullable Expr low, @Nullable Expr high) {
     }
 
     static double numberOf(Expr literal) {
-        return literal instanceof Expr.LongLiteral whole ? (double) whole.value() : ((Expr.DoubleLiteral) literal).value();
+        return literal instanceof Expr.LongLiteral whole
+                ? (double) whole.value()
+                : ((Expr.DoubleLiteral) literal).value();
     }
 
     private static boolean isBefore(@Nullable Expr one, @Nullable Expr other) {
@@ -110,7 +116,9 @@ record Span(@Nullable Expr low, @Nullable Expr high) {
     }
 
     private static BigDecimal exactly(Expr number) {
-        return number instanceof Expr.LongLiteral whole ? BigDecimal.valueOf(whole.value()) : new BigDecimal(numberOf(number));
+        return number instanceof Expr.LongLiteral whole
+                ? BigDecimal.valueOf(whole.value())
+                : new BigDecimal(numberOf(number));
     }
 
     /** No more than any whole number that rounds to it. */
