@@ -49,6 +49,27 @@ class MqttInTest extends MqttFixture {
         assertThat(Logs.column(client, stream, "v")).containsExactly(null, 230.0, 231.0, null, null);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"false", "true"})
+    void aWatermarkOnTheClockWaitsWhileTheConnectorIsAway(String oldVersion) throws Exception {
+        String stream = "timed_" + oldVersion;
+        client.sql("CREATE STREAM " + stream + " (ts TIMESTAMP, WATERMARK FOR ts AS accepted_at - INTERVAL '2' SECOND)");
+        ChildJvm connector = connect(stream, broker.url(), "--mqtt3=" + oldVersion);
+        connector.awaitOutput("Reading");
+        for (int sent = 1; sent <= 3; sent++) {
+            broker.publish("meters/7", "{}");
+            long size = sent;
+            await(() -> Logs.sizeOf(client, stream) == size);
+        }
+        connector.stop();
+        connectors.remove(connector);
+        await(() -> client.status().toString().contains("of " + stream + " wait for the source mqtt:"));
+
+        connectors.add(connector);
+        connector.start();
+        await(() -> !client.status().toString().contains("measured time of " + stream));
+    }
+
     @Test
     void aColumnThatNoMessageHasFilledIsToldOf() throws Exception {
         client.sql("CREATE STREAM misspelt (kw DOUBLE, hz DOUBLE, site VARCHAR) WITH (unknown_fields = 'ignore')");

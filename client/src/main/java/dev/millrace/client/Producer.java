@@ -64,6 +64,8 @@ public final class Producer implements AutoCloseable {
     private @Nullable Throwable lastFailure;
     private long failures;
     private long bufferedBytes;
+    private boolean hasSent;
+    private boolean hasStated;
     private boolean closed;
 
     Producer(String stream, ProducerOptions options, Supplier<CompletableFuture<Schema>> describe, Route route) {
@@ -181,11 +183,23 @@ public final class Producer implements AutoCloseable {
         }
     }
 
-    /** Takes no more records, and flushes. */
+    /**
+     * Takes no more records, and flushes. It then tells the cluster that it has finished, so that the stream does not wait for it if its node
+     * fails. One that has {@linkplain #sendThrough stated its progress} leaves that to its caller.
+     */
     @Override
-    public synchronized void close() {
-        closed = true;
-        flush();
+    public void close() {
+        synchronized (this) {
+            closed = true;
+            flush();
+            if (!hasSent || hasStated) {
+                return;
+            }
+            hasSent = false;
+        }
+        if (dispatcher.mayBlock()) {
+            sender.sayFinished(path).exceptionally(untold -> Bytes.EMPTY).join();
+        }
     }
 
     /** It asks again after a failure, since the stream may have been created meanwhile. */
@@ -230,6 +244,8 @@ public final class Producer implements AutoCloseable {
             String url, Bytes body, RecordFormat format, @Nullable Statement statement, CompletableFuture<Ack> ack) {
         long size = (long) body.length() + REQUEST_OVERHEAD_BYTES;
         bufferedBytes += size;
+        hasSent = true;
+        hasStated |= statement != null;
         CompletableFuture<Bytes> reply = body.length() > Limits.INGEST_BODY_BYTES
                 ? CompletableFuture.failedFuture(new MillraceException(
                         ErrorCode.LIMIT_EXCEEDED, "a request may hold at most " + Limits.INGEST_BODY_BYTES + " bytes"))

@@ -205,6 +205,9 @@ class ProducerTest {
                     for (Received request : heldAtOnce) {
                         request.ack();
                     }
+                    CompletableFuture<Void> closed = CompletableFuture.runAsync(producer::close);
+                    cluster.next().refuse(ErrorCode.UNKNOWN_STREAM);
+                    closed.get();
                 }
             }
         }

@@ -33,6 +33,37 @@ class SentThroughTest {
     }
 
     @Test
+    void aProducerThatClosesSaysThatItHasFinishedUnderNoNumber() throws Exception {
+        try (FakeCluster cluster = new FakeCluster(1)) {
+            Producer producer = cluster.client.producer("s");
+            var unused = producer.append(1, "a");
+            CompletableFuture<Void> closed = CompletableFuture.runAsync(producer::close);
+            Received rows = cluster.ack(0);
+            Received last = cluster.next();
+            last.refuse(ErrorCode.UNKNOWN_STREAM);
+            closed.get();
+
+            assertThat(last.header("Sent-Through")).isEqualTo("end");
+            assertThat(last.header("Producer-Id")).isEqualTo(rows.header("Producer-Id"));
+            assertThat(last.header("Producer-Seq")).isNull();
+        }
+    }
+
+    @Test
+    void butNotIfItsCallerStatesItsProgress() throws Exception {
+        try (FakeCluster cluster = new FakeCluster(1)) {
+            Producer stating = cluster.client.producer("s");
+            CompletableFuture<Ack> stated = stating.sendThrough(SentThrough.of(5));
+            cluster.ack(0);
+            stated.get();
+            stating.close();
+            var unused = cluster.client.producer("other").append(1, "a");
+
+            assertThat(cluster.next().path()).contains("other");
+        }
+    }
+
+    @Test
     void nothingIsStatedOfRowsThatFailWhileTheStatementWaitsForRoom() throws Exception {
         try (FakeCluster cluster = new FakeCluster(1)) {
             Producer producer = cluster.client.producer("s", PIPELINED.withMaxBufferedBytes(1));

@@ -173,7 +173,7 @@ public final class Node implements Backend {
     public CompletableFuture<Ack> ingest(
             String stream, RecordFormat format, Bytes body, @Nullable ProducerNumber number, Client client) {
         return environment.loop().callSoon(reply -> {
-            parts.timedProducers.note(stream, number);
+            parts.log.holdUps().onRequest(stream, number, reply);
             parts.entrance.ingest(new Ingest(stream, format, body, number, client), reply);
         });
     }

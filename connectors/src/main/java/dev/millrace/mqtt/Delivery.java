@@ -144,6 +144,11 @@ final class Delivery {
         return false;
     }
 
+    /** Whether it keeps no message that it has taken for a later step. */
+    boolean hasSavedAll() {
+        return !turns.holdsAny() && (resend == null || resend.messages().isEmpty());
+    }
+
     /** Leaves nothing that is saved unacknowledged, if it can. The session may go on under a release that knows no bookmark. */
     void stop() {
         tellOfMissing(true);

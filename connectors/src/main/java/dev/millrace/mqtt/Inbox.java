@@ -1,5 +1,6 @@
 package dev.millrace.mqtt;
 
+import java.util.OptionalLong;
 import dev.millrace.connector.Attempts;
 import dev.millrace.connector.Target;
 import dev.millrace.records.MillraceException;
@@ -17,6 +18,7 @@ final class Inbox {
     static final long MOST_BYTES = 8L * BATCH_BYTES;
 
     private final ArrayDeque<Message> waiting = new ArrayDeque<>();
+    private final Drains drains = new Drains();
     private final Consumer<Boolean> onRoom;
     private long bytes;
     private long pings;
@@ -38,6 +40,7 @@ final class Inbox {
             return;
         }
         waiting.add(message);
+        drains.onMessage(message.isKeptByBroker());
         bytes += message.bytes();
         if (bytes > MOST_BYTES) {
             onRoom.accept(false);
@@ -45,14 +48,31 @@ final class Inbox {
         notifyAll();
     }
 
-    /** Returns its number, from 1. */
-    synchronized long onPing() {
+    /** For a ping that follows so many acknowledgments. Returns its number, from 1. */
+    synchronized long onPing(int acknowledges) {
+        drains.onPing(System.nanoTime(), acknowledges, false);
         return ++pings;
     }
 
+    /** Returns whether to send a ping that only shows how far the broker's messages have come. It has no number, and ends no wait. */
+    synchronized boolean takesProbe() {
+        boolean isNeeded = end == null && !drains.awaitsAnswer();
+        if (isNeeded) {
+            drains.onPing(System.nanoTime(), 0, true);
+        }
+        return isNeeded;
+    }
+
     synchronized void onAnswer() {
-        answers++;
-        notifyAll();
+        if (!drains.onAnswer()) {
+            answers++;
+            notifyAll();
+        }
+    }
+
+    /** See {@link Drains#takenThroughNanos}. */
+    synchronized OptionalLong takenThroughNanos() {
+        return drains.takenThroughNanos();
     }
 
     /** See {@link Feed#awaitAnswer}. It is false too if the connection has ended. */
@@ -99,6 +119,7 @@ final class Inbox {
         }
         if (end == null) {
             onRoom.accept(bytes <= MOST_BYTES);
+            drains.onTaken(waiting.size());
         }
         takenAnswers = answers;
         return new Feed.Taken(taken, pings, answers, waiting.isEmpty(), isQuiet(taken, waitMs));

@@ -1,5 +1,6 @@
 package dev.millrace.mqtt;
 
+import java.util.OptionalLong;
 import dev.millrace.connector.Attempts;
 import dev.millrace.connector.ConnectorFailure;
 import dev.millrace.connector.Fields;
@@ -65,6 +66,7 @@ final class Link extends SimpleChannelInboundHandler<MqttMessage> implements Fee
 
     private static final int PUBACK_HEADER = 0x4002;
     private static final int PING_SECONDS = 5;
+    private static final int PROBE_MS = 100;
     private static final int SILENT_PINGS = 6;
     private static final int CONNECT_SECONDS = 10;
 
@@ -202,7 +204,7 @@ final class Link extends SimpleChannelInboundHandler<MqttMessage> implements Fee
                 .addSubscription(topic, option)
                 .build());
         // Until this is answered, retained messages may be on their way.
-        channel.eventLoop().submit(this::sendPing).syncUninterruptibly();
+        channel.eventLoop().submit(() -> sendPing(0)).syncUninterruptibly();
         return grant;
     }
 
@@ -222,14 +224,34 @@ final class Link extends SimpleChannelInboundHandler<MqttMessage> implements Fee
         return inbox.take(waitMs);
     }
 
+    /** From now on it keeps {@link #takenThroughNanos} fresh, also while no message comes. */
+    void keepProbing() {
+        Runnable probe = () -> {
+            if (inbox.takesProbe()) {
+                channel.writeAndFlush(MqttMessage.PINGREQ);
+            }
+        };
+        thread.scheduleWithFixedDelay(probe, 0, PROBE_MS, TimeUnit.MILLISECONDS);
+    }
+
+    /** See {@link Drains#takenThroughNanos}. */
+    OptionalLong takenThroughNanos() {
+        return inbox.takenThroughNanos();
+    }
+
     /** In one write, since the encoder would make a buffer of each. */
     @Override
     public long acknowledge(long[] fingerprints) {
         ByteBuf all = channel.alloc().buffer(Integer.BYTES * fingerprints.length);
         Arrays.stream(fingerprints)
                 .forEach(each -> all.writeShort(PUBACK_HEADER).writeShort(Message.idIn(each)));
-        channel.write(all);
-        return channel.eventLoop().submit(this::sendPing).syncUninterruptibly().getNow();
+        return channel.eventLoop()
+                .submit(() -> {
+                    channel.write(all);
+                    return sendPing(fingerprints.length);
+                })
+                .syncUninterruptibly()
+                .getNow();
     }
 
     @Override
@@ -317,14 +339,14 @@ final class Link extends SimpleChannelInboundHandler<MqttMessage> implements Fee
         if (silentPings >= (answer.isDone() ? SILENT_PINGS : CONNECT_SECONDS / PING_SECONDS)) {
             end(new Outage("the broker fell silent"));
         } else if (answer.isDone()) {
-            sendPing();
+            sendPing(0);
         }
     }
 
     /** Only on the channel's thread, so that pings leave in the order of their numbers. */
-    private long sendPing() {
+    private long sendPing(int acknowledges) {
         channel.writeAndFlush(MqttMessage.PINGREQ);
-        return inbox.onPing();
+        return inbox.onPing(acknowledges);
     }
 
     /** The broker closes the connection, once it has read the acknowledgments. */

@@ -249,7 +249,13 @@ public final class MqttImport {
     private void read(Link link, Subscriptions subscriptions, ShareWitness witness, Delivery delivery, Saver saver) {
         BrokerWitness brokerWitness = witnessOn(link, saver);
         boolean isAnnounced = false;
+        if (saver.statesProgress()) {
+            link.keepProbing();
+        }
         for (boolean isDrained = false; !isStopping; isDrained = delivery.step()) {
+            if (delivery.hasSavedAll()) {
+                link.takenThroughNanos().ifPresent(saver::onCaughtUpAt);
+            }
             brokerWitness.advance(isDrained);
             boolean isChecked = witness.advance();
             if (!subscriptions.advance(link, isDrained) || !isChecked) {

@@ -1,5 +1,9 @@
 package dev.millrace.mqtt;
 
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.TimeUnit;
+import dev.millrace.records.Watermark;
+import dev.millrace.records.SentThrough;
 import dev.millrace.connector.Attempts;
 import dev.millrace.connector.CountFromZero;
 import dev.millrace.connector.MessageRows;
@@ -34,6 +38,9 @@ import java.util.regex.Pattern;
 final class Saver implements Delivery.Ledger, BrokerWitness.Ledger {
     private static final Pattern JUDGED = Pattern.compile("(\\d{1,18}) (\\d{1,9}) (.*)");
 
+    /** The connector needs this much of a stream's delay to keep its statements fresh. */
+    private static final long LEAST_OWN_MS = 1_000;
+
     /** @param number as in a {@link Bookmark}. At QoS 0 it is above all others */
     private record Numbered(Message message, long number) {}
 
@@ -50,7 +57,11 @@ final class Saver implements Delivery.Ledger, BrokerWitness.Ledger {
     private Schema schema;
     private Session session;
     private long savedAt;
+    private long savedAtNanos;
     private boolean isSubscribed;
+
+    /** What each write states. A session that is resumed may have a backlog of any age, and a new one has none. */
+    private @Nullable SentThrough through;
 
     /** The writer has just stood by. */
     Saver(Target target, SoleWriter writer, Subscriptions subscriptions, Consumer<String> log) {
@@ -64,7 +75,24 @@ final class Saver implements Delivery.Ledger, BrokerWitness.Ledger {
         fromZero = new CountFromZero(target.rows(), writer.name());
         schema = target.describe().schema();
         session = Session.parse(writer.position());
+        through = statesProgress() && !session.topics().isEmpty() ? new SentThrough(0) : null;
         loadPositions();
+    }
+
+    /** A watermark that follows the data waits for the broker's messages by itself. */
+    boolean statesProgress() {
+        Watermark rule = schema.watermark();
+        return rule != null && !rule.followsData();
+    }
+
+    /** All that the broker had by then is saved. Rows take a while to reach it, so up to half of the stream's delay is taken off for them. */
+    void onCaughtUpAt(long nanos) {
+        Watermark rule = schema.watermark();
+        if (rule != null && statesProgress()) {
+            long caughtUpAt = savedAt + TimeUnit.NANOSECONDS.toMillis(nanos - savedAtNanos);
+            through = new SentThrough(
+                    Math.max(0, caughtUpAt - Math.min(rule.delayMs() / 2, rule.delayMs() - LEAST_OWN_MS)));
+        }
     }
 
     @Override
@@ -227,8 +255,9 @@ final class Saver implements Delivery.Ledger, BrokerWitness.Ledger {
             writer.whileBusy(() -> Attempts.await(rejected.move(reasons, judged)));
             shortfall.onRejected(reasons.rowCount());
         }
-        Ack ack = writer.write(batch.rows.finish(), position, null);
+        Ack ack = writer.write(batch.rows.finish(), position, through);
         savedAt = ack.acceptedAt();
+        savedAtNanos = System.nanoTime();
         shortfall.onRows(ack);
     }
 

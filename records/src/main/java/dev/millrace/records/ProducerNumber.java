@@ -48,6 +48,12 @@ public record ProducerNumber(
                 || (condition instanceof Condition.Stated stated && !stated.isNumbered());
     }
 
+    /** Whether its request says that the producer has sent all its rows. */
+    public boolean statesEnd() {
+        Condition rest = condition instanceof Condition.After after ? after.rest() : condition;
+        return rest instanceof Condition.Stated stated && stated.through().isEnd();
+    }
+
     /** Null unless its request is a piece of a derived stream. */
     public Condition.@Nullable Derived piece() {
         if (condition instanceof Condition.WeaklyMarked marked) {

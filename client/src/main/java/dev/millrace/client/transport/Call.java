@@ -353,7 +353,7 @@ final class Call {
         long nowMs = Dispatcher.nowMs();
         boolean writes = request.number() != null;
         return new Request.Habits(
-                policy.spreads() && route.canFollow(),
+                policy.spreads() && route.hasChoice() && route.canFollow(),
                 policy.retriesRefusals(),
                 isStriped,
                 writes ? dispatcher.witness().toSend(nowMs) : Witness.NONE,

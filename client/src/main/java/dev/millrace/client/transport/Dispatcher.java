@@ -118,9 +118,13 @@ public final class Dispatcher {
 
     /** Refuses a call that would wait for the very thread that it runs on. */
     public void checkMayBlock() {
-        if (loop.inEventLoop()) {
+        if (!mayBlock()) {
             throw new IllegalStateException("this call waits, so it cannot be made from the client's own callback");
         }
+    }
+
+    public boolean mayBlock() {
+        return !loop.inEventLoop();
     }
 
     /** A future that fails if the client is closed before it completes. */

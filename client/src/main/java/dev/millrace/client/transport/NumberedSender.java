@@ -1,5 +1,8 @@
 package dev.millrace.client.transport;
 
+import dev.millrace.records.text.RecordFormat;
+import dev.millrace.records.SentThrough;
+import dev.millrace.records.Condition;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.ProducerNumber;
@@ -18,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * them does. Thread-safe. It is the caller that bounds how much may wait here.
  */
 public final class NumberedSender {
+    private static final long FAREWELL_MS = 1_000;
+
     private record Numbered(
             Request request, CompletableFuture<Bytes> reply, Supplier<Optional<Throwable>> objection, long givenAtMs) {}
 
@@ -66,6 +71,21 @@ public final class NumberedSender {
                     Dispatcher.nowMs()));
             advance();
         });
+        return reply;
+    }
+
+    /**
+     * Says that the producer has finished, once nothing is unanswered. That takes no number, so a later run with the same id has all of its own.
+     * It is only a courtesy, so it is not tried for long.
+     */
+    public CompletableFuture<Bytes> sayFinished(String path) {
+        ProducerNumber number = new ProducerNumber(producerId, 0, new Condition.Stated(SentThrough.END, null, false));
+        Request request = Request.post(path, RecordFormat.NDJSON.mediaType(), Bytes.EMPTY)
+                .stating(SentThrough.END)
+                .numbered(number);
+        CallPolicy brief = new CallPolicy(Math.min(policy.timeoutMs(), FAREWELL_MS), policy.bytesPerMs(), false, false);
+        CompletableFuture<Bytes> reply = route.dispatcher().newFuture();
+        route.dispatcher().execute(() -> new Call(route, request, brief, reply, Dispatcher.nowMs()).start(null));
         return reply;
     }
 

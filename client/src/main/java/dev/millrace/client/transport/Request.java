@@ -117,7 +117,10 @@ public record Request(
             headers.add(HttpHeaderNames.AUTHORIZATION, authorization);
         }
         if (number != null) {
-            headers.add("Producer-Id", number.producerId()).add("Producer-Seq", Long.toString(number.sequence()));
+            headers.add("Producer-Id", number.producerId());
+            if (!number.bringsNoRows()) {
+                headers.add("Producer-Seq", Long.toString(number.sequence()));
+            }
             number.after().ifPresent(after -> headers.add(Condition.After.HEADER, Long.toString(after)));
         }
         if (through != null) {

@@ -166,6 +166,7 @@ final class AbsentNodesTest {
     @ParameterizedTest
     @ValueSource(longs = {200, 1_000, 10_000})
     void aNodeThatDiesAgainBeforeItsProducerIsBackIsStillWaitedFor(long livesMs) {
+        keepSending();
         restartAfter(30_000);
         desk.world.runFor(livesMs);
         leaving.machine().kill();
@@ -191,6 +192,7 @@ final class AbsentNodesTest {
 
     @Test
     void marksOutlastTheClustersGivingUpAndEndWhenTheNodeIsDeclaredLost() {
+        keepSending();
         leaving.machine().kill();
         assertThat(desk.world.runUntil(
                         () -> desk.view(0).member(leaving.address()).standing() == Member.Standing.LOST, 400_000))
@@ -207,6 +209,7 @@ final class AbsentNodesTest {
     @Test
     void aLeaderThatNeverHeardFromTheNodeGoesOnMarkingItsStreamsAndNoOthers() {
         desk.sql(ON_CLOCK.replace(" s ", " other "));
+        keepSending();
         desk.fleet.hosts().forEach(host -> host.machine().cutPower());
         desk.world.runFor(360_000);
 
@@ -262,6 +265,14 @@ final class AbsentNodesTest {
         desk.world.runFor(45_000);
 
         assertThat(isMarkedNow()).isTrue();
+    }
+
+    /** So that its next request is due when the node goes away. */
+    private void keepSending() {
+        for (int request = 0; request < 3; request++) {
+            desk.sendThrough(leaving);
+            desk.world.runFor(1_000);
+        }
     }
 
     private void drain() {

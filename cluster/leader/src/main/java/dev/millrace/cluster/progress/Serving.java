@@ -80,16 +80,14 @@ final class Serving {
         long madeAt = report.testimony().asOf();
         Map<Sender, Sightings.Use> uses = sightings.usesOf(member);
         Set<Sender> listed = view.sendersOf(member);
-        // Such a member gets no ticks, so it cannot date its requests.
-        boolean isOutOfTouch = report.untoldMs() > 0;
         boolean isFresh = view.time() - madeAt <= MOVED_AFTER_MS;
         uses.forEach((sender, use) -> {
             boolean isListed = listed.contains(sender);
-            if (!isOutOfTouch && sightings.elsewhereAt(sender, member) > use.dueAt() + MOVED_AFTER_MS) {
+            if (sightings.elsewhereAt(sender, member) > use.dueAt() + MOVED_AFTER_MS) {
                 if (isListed && isFresh) {
                     note(member.id(), sender, false);
                 }
-            } else if (!isListed && (isOutOfTouch || view.time() - use.dueAt() <= HoldRule.GRACE_MS)) {
+            } else if (!isListed && view.time() - use.dueAt() <= HoldRule.GRACE_MS) {
                 note(member.id(), sender, true);
             }
         });
@@ -108,7 +106,7 @@ final class Serving {
     }
 
     /**
-     * Strikes off the producers that have left a silent member.
+     * Strikes off the producers that have left a silent member, or that it no longer expects.
      *
      * @param hasEnded it refuses connections, so no request can be lying in it
      * @return for each that it serves, the time since which its rows may have been waiting for the member
@@ -121,6 +119,7 @@ final class Serving {
         for (Sender sender : view.sendersOf(member)) {
             Watch watch = own.computeIfAbsent(sender, unused -> new Watch());
             if (!view.catalog().isLive(sender.streamId())
+                    || view.expectationOf(member, sender).hasLapsedAt(time)
                     || hasLeft(sender, watch, member, silentSince, hasEnded, time)) {
                 note(member.id(), sender, false);
             } else {

@@ -113,9 +113,12 @@ final class Sightings {
         return last == null ? Map.of() : last.uses;
     }
 
-    /** One that no report tells of is taken to have used the member until it fell silent. */
+    /** One that no report tells of is taken to have used the member until it fell silent. The log says whether it takes turns. */
     Use useOf(Sender sender, Member member, long silentSince) {
-        return usesOf(member).getOrDefault(sender, new Use(silentSince, 0));
+        Use reported = usesOf(member).get(sender);
+        return reported != null
+                ? reported
+                : new Use(silentSince, Patience.TURNS_MISSED * view.expectationOf(member, sender).roundMs());
     }
 
     /** A time at or after which the sender has sent a request to some other member, or 0. */

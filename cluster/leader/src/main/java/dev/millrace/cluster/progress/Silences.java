@@ -159,7 +159,7 @@ final class Silences {
                     stranded.add(rows);
                 }
             }
-            signChangesOfStranded(member, pastBound, before == null && isAwaited, signs);
+            signChangesOfStranded(member, pastBound, before == null && isAwaited, time, signs);
         }
         if (!absences.equals(view.absences())) {
             decide.accept(new Decision.Make(new Change.AbsencesChanged(absences)));
@@ -195,14 +195,15 @@ final class Silences {
         });
     }
 
-    /** Once a stream no longer has rows that may be waiting for the member, their backlog lands. Only a sign gives the stall that end. */
-    private void signChangesOfStranded(Member away, List<Sender> pastBound, boolean isNew, Signs signs) {
+    /** Once a stream no longer has rows that may be waiting for the member, their backlog lands, and only a sign gives the stall that end. A sender that has lapsed has none. */
+    private void signChangesOfStranded(Member away, List<Sender> pastBound, boolean isNew, long time, Signs signs) {
         List<StreamInfo> streams = streamsOf(pastBound.stream());
         if (isNew) {
             signs.add(away, streams, Severity.PAST_BOUND);
         } else if (view.waitsOnlyForServingNodes()) {
             Set<Integer> ids = streams.stream().map(StreamInfo::id).collect(Collectors.toSet());
-            List<StreamInfo> freed = strandedStreamsOf(away).stream()
+            Stream<Sender> outstanding = strandedAt(away).filter(sender -> !view.expectationOf(away, sender).hasLapsedAt(time));
+            List<StreamInfo> freed = streamsOf(outstanding).stream()
                     .filter(stream -> !ids.contains(stream.id()))
                     .toList();
             signs.add(away, freed, Severity.STALLED);
@@ -246,9 +247,13 @@ final class Silences {
 
     /** One that has returned may also serve others by now, whose producers had left and whose stale copies it has just read. */
     private List<StreamInfo> strandedStreamsOf(Member member) {
-        return streamsOf(view.stranded().stream()
+        return streamsOf(strandedAt(member));
+    }
+
+    private Stream<Sender> strandedAt(Member member) {
+        return view.stranded().stream()
                 .filter(rows -> rows.memberId() == member.id())
-                .flatMap(rows -> rows.senders().stream()));
+                .flatMap(rows -> rows.senders().stream());
     }
 
     private List<StreamInfo> streamsOf(Stream<Sender> senders) {

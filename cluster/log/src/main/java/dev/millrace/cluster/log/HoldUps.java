@@ -1,5 +1,6 @@
 package dev.millrace.cluster.log;
 
+import dev.millrace.records.Ack;
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Loop;
@@ -130,7 +131,7 @@ public final class HoldUps {
         loop = environment.loop();
         clock = environment.clock();
         this.ticks = ticks;
-        producers = new TimedProducers(clock, ticks.view(), this::announce);
+        producers = new TimedProducers(clock, ticks, this::announce);
         pauses = new OwnPauses(clock);
         slowest = environment.timings().slowest();
         unmarked = new UnmarkedWaits(clock, ticks);
@@ -154,10 +155,28 @@ public final class HoldUps {
         }
     }
 
+    /** For each request that comes straight from a client. One that lay unread makes this node serve its producer only if it is no copy. */
+    public void onRequest(String streamName, @Nullable ProducerNumber number, CompletableFuture<Ack> reply) {
+        long staleMs = staleMsOf(number);
+        producers.note(streamName, number, staleMs);
+        if (number != null && staleMs > 0) {
+            loop.whenDone(reply, (ack, failure) -> {
+                if (ack != null && !ack.duplicate()) {
+                    producers.noteAsNew(streamName, number);
+                }
+            });
+        }
+    }
+
+    private long staleMsOf(@Nullable ProducerNumber number) {
+        long unreadMs = clock.steadyMs() - unmarked.earliestSendingOf(arrivalMs());
+        return unreadMs > Patience.STALL_MS && mayBeStaleCopy(number) ? unreadMs : 0;
+    }
+
     /** For a request that gets no further. If that is the cluster's doing, this node serves its producer all the same. */
     public void onRefusedAtTheDoor(String streamName, @Nullable ProducerNumber number, Throwable failure) {
         if (ourRefusalIn(failure) != null) {
-            producers.note(streamName, number);
+            producers.note(streamName, number, staleMsOf(number));
         }
         watch(streamName, number, 0, CompletableFuture.failedFuture(failure));
     }
@@ -218,11 +237,22 @@ public final class HoldUps {
             noteWait(request);
             loop.execute(unmarked::tell);
         }
-        if (clock.steadyMs() - request.sinceMs > request.stallMs && request.isWaitNoted && mayBeStaleCopy(number)) {
-            // The voters get its number with the wait, and mark the windows unless it is in the log already.
-            request.countsFromMs = clock.steadyMs();
+        if (clock.steadyMs() - request.sinceMs > request.stallMs) {
+            leaveToVoters(request);
         }
         follow(request, reply);
+    }
+
+    /** For a request that has waited through this node's own stall. The voters get its number with the wait, and mark the windows unless it is a copy. */
+    private void leaveToVoters(Unanswered request) {
+        if (mayBeStaleCopy(request.number)) {
+            noteWait(request);
+            request.countsFromMs = request.isWaitNoted ? clock.steadyMs() : request.countsFromMs;
+        }
+    }
+
+    private boolean hasJustStoodStill(long nowMs) {
+        return nowMs - checkedAtMs > Patience.STALL_MS + CHECK_GAP_MS;
     }
 
     private boolean mayBeStaleCopy(@Nullable ProducerNumber number) {
@@ -250,6 +280,9 @@ public final class HoldUps {
                 unanswered.remove();
             }
             MillraceException refusal = ourRefusalIn(failure);
+            if (refusal != null && hasJustStoodStill(clock.steadyMs())) {
+                leaveToVoters(request);
+            }
             if (refusal != null && !request.isLeftToVoters(refusal)) {
                 onRefusal(request.scope, refusal);
                 noteWait(request);
@@ -340,6 +373,9 @@ public final class HoldUps {
     /** Stalls that each are too short to notice add up, unless the loop keeps time between them. */
     private void check() {
         long nowMs = clock.steadyMs();
+        if (hasJustStoodStill(nowMs)) {
+            unanswered.stream().filter(request -> !request.isOver).forEach(this::leaveToVoters);
+        }
         if (nowMs - promptAtMs > Patience.STALL_MS + CHECK_GAP_MS) {
             unmarked.noteUnreadFrom(promptAtMs);
             if (mayHoldRows()) {
@@ -361,6 +397,7 @@ public final class HoldUps {
                 .forEach(this::noteWait);
         unmarked.tell();
         vouch(nowMs);
+        producers.logExpectations();
     }
 
     private Stream<Unanswered> overdueAt(long nowMs) {

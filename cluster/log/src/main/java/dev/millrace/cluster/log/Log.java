@@ -62,7 +62,7 @@ public final class Log {
         ticks.addListener(new Ticks.Listener() {
             @Override
             public void onTick(Tick tick) {
-                holdUps.producers().resolveNames();
+                holdUps.producers().onTick(tick);
                 cache.onTick(tick);
                 history.onTick();
                 auditor.onTick(tick);

@@ -16,6 +16,7 @@ final class Turns {
         long missing;
 
         long missedUntilMs;
+        long missedSinceMs;
         boolean choosesNodes;
 
         Numbers(long first, long nowMs) {
@@ -38,6 +39,7 @@ final class Turns {
         Numbers known = numbersOf(producer, sequence, nowMs);
         long step = sequence - known.highest;
         if (step > 1) {
+            known.missedSinceMs = known.missing == 0 ? nowMs : known.missedSinceMs;
             known.missing += Math.min(step - 1, Integer.MAX_VALUE);
             known.missedUntilMs = nowMs + Math.max(Patience.SERVES_FOR_MS, 2 * (nowMs - known.heardAtMs));
         } else if (nowMs > known.missedUntilMs) {
@@ -56,6 +58,11 @@ final class Turns {
     boolean areTakenBy(long producer) {
         Numbers known = producers.get(producer);
         return known != null && known.missing > 0 && !known.choosesNodes;
+    }
+
+    /** The same, but not for requests that have only just passed each other. */
+    boolean areLastinglyTakenBy(long producer, long nowMs) {
+        return areTakenBy(producer) && nowMs - producers.get(producer).missedSinceMs > Patience.MOST_MS;
     }
 
     private Numbers numbersOf(long producer, long sequence, long nowMs) {

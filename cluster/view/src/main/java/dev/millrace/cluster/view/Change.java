@@ -128,7 +128,9 @@ public sealed interface Change
                 Change.RobbedChanged,
                 Change.RowsReplaced,
                 Change.PointsContinued,
-                Change.QueriesBackdated {
+                Change.QueriesBackdated,
+                Change.ExpectationsChanged,
+                Change.SenderFinished {
     /** Up to the tick with this time, the log is judged by the edition before. In a new cluster that is the first tick. */
     interface NewRules {
         Edition edition();
@@ -240,6 +242,12 @@ public sealed interface Change
 
     /** Of those that a member expects rows from, for its next start and for a leader that has never heard from it. */
     record SendersChanged(int memberId, List<Stranded.Sender> added, List<Stranded.Sender> removed) implements Change {}
+
+    /** From level 10. Each lasts until the next for its sender, or until the member no longer serves that. */
+    record ExpectationsChanged(int memberId, List<Expectation> expectations) implements Change {}
+
+    /** From level 10. The producer has said that it has sent all its rows, so no member serves it. */
+    record SenderFinished(Stranded.Sender sender) implements Change {}
 
     /** Only in a snapshot. These queries were created after such rows. */
     record RowsMissed(long[] queryIds, List<MissedRows.Stretch> stamps) implements Change {}

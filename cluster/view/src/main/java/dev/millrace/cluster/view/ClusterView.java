@@ -136,6 +136,12 @@ public final class ClusterView {
         return Collections.unmodifiableSet(members.senders.getOrDefault(member.id(), Set.of()));
     }
 
+    /** For one of the member's senders. */
+    public Expectation expectationOf(Member member, Stranded.Sender sender) {
+        Expectation logged = members.expectations.getOrDefault(member.id(), Map.of()).get(sender);
+        return logged == null ? Expectation.usualOf(sender) : logged;
+    }
+
     /** Whether any member has a sender for it. */
     public boolean isServed(int streamId) {
         return members.senderCounts.containsKey(streamId);

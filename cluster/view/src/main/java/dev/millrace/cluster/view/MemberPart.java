@@ -1,5 +1,6 @@
 package dev.millrace.cluster.view;
 
+import java.util.LinkedHashMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -16,6 +17,8 @@ final class MemberPart implements ViewPart {
     final Map<String, Member> byAddress = new HashMap<>();
     final Map<Integer, Change.DeclaredLost> declarations = new TreeMap<>();
     final Map<Integer, Set<Stranded.Sender>> senders = new TreeMap<>();
+    /** By member id, those of its senders that are not the usual one. */
+    final Map<Integer, Map<Stranded.Sender, Expectation>> expectations = new TreeMap<>();
     /** By stream, how many senders all members have for it. */
     final Map<Integer, Integer> senderCounts = new HashMap<>();
 
@@ -44,6 +47,8 @@ final class MemberPart implements ViewPart {
         changes.on(Change.StrandedChanged.class, changed -> stranded = changed.stranded());
         changes.on(Change.StreamsServed.class, this::replaceSenders);
         changes.on(Change.SendersChanged.class, this::changeSenders);
+        changes.on(Change.ExpectationsChanged.class, this::changeExpectations);
+        changes.on(Change.SenderFinished.class, finished -> senders.keySet().forEach(id -> strike(id, finished.sender())));
     }
 
     private void setRobbed(List<Integer> ids) {
@@ -73,8 +78,33 @@ final class MemberPart implements ViewPart {
 
     private void changeSenders(Change.SendersChanged changed) {
         Set<Stranded.Sender> own = senders.computeIfAbsent(changed.memberId(), id -> new LinkedHashSet<>());
-        changed.removed().forEach(sender -> count(sender, own.remove(sender) ? -1 : 0));
+        changed.removed().forEach(sender -> strike(changed.memberId(), sender));
         changed.added().forEach(sender -> count(sender, own.add(sender) ? 1 : 0));
+    }
+
+    private void strike(int memberId, Stranded.Sender sender) {
+        Set<Stranded.Sender> own = senders.get(memberId);
+        if (own != null && own.remove(sender)) {
+            count(sender, -1);
+            expect(memberId, Expectation.usualOf(sender));
+        }
+    }
+
+    private void changeExpectations(Change.ExpectationsChanged changed) {
+        Set<Stranded.Sender> listed = senders.getOrDefault(changed.memberId(), Set.of());
+        changed.expectations().stream()
+                .filter(expectation -> listed.contains(expectation.sender()))
+                .forEach(expectation -> expect(changed.memberId(), expectation));
+    }
+
+    private void expect(int memberId, Expectation expectation) {
+        Map<Stranded.Sender, Expectation> own = expectations.computeIfAbsent(memberId, id -> new LinkedHashMap<>());
+        if (expectation.equals(Expectation.usualOf(expectation.sender()))) {
+            own.remove(expectation.sender());
+        } else {
+            own.put(expectation.sender(), expectation);
+        }
+        expectations.remove(memberId, Map.of());
     }
 
     private void count(Stranded.Sender sender, int step) {
@@ -104,6 +134,7 @@ final class MemberPart implements ViewPart {
         byId.forEach(member -> changes.add(new Change.MemberChanged(member)));
         changes.addAll(declarations.values());
         senders.forEach((id, own) -> changes.add(new Change.SendersChanged(id, List.copyOf(own), List.of())));
+        expectations.forEach((id, own) -> changes.add(new Change.ExpectationsChanged(id, List.copyOf(own.values()))));
     }
 
     @Override
@@ -112,6 +143,7 @@ final class MemberPart implements ViewPart {
         byAddress.clear();
         declarations.clear();
         senders.clear();
+        expectations.clear();
         senderCounts.clear();
         voters = List.of();
         returning = List.of();

@@ -72,6 +72,7 @@ public record Resettlement(List<String> addresses) {
                 || change instanceof Change.RoutesChosen
                 || change instanceof Change.AbsencesChanged
                 || change instanceof Change.StrandedChanged
+                || change instanceof Change.ExpectationsChanged
                 || change instanceof Change.SendersChanged;
     }
 

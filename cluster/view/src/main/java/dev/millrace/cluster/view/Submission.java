@@ -51,7 +51,8 @@ public sealed interface Submission
                 Submission.Follower,
                 Submission.UpdatingBatch,
                 Submission.MoveWatch,
-                Submission.MoveBranches {
+                Submission.MoveBranches,
+                Submission.Expects {
     /** Changes nothing. Its receipt is a tick that was committed after it was made. */
     record Barrier() implements Submission {}
 
@@ -151,6 +152,9 @@ public sealed interface Submission
      * @param requests if there are any, the voters may find by these numbers that none has waited after all
      */
     record LandingLate(int streamId, Gap waited, List<ProducerNumber> requests) implements Submission {}
+
+    /** From level 10. Makes a {@link Change.ExpectationsChanged}. */
+    record Expects(int memberId, List<Expectation> expectations) implements Submission {}
 
     /** Only in logs of release 0.3.0. See {@link Lateness}. */
     record LateAsUsual(int streamId, long bands) implements Submission {}

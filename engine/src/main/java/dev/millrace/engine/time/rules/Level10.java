@@ -6,6 +6,7 @@ import dev.millrace.engine.time.Edition;
 public enum Level10 implements NewRule {
     BACKFILLS_ARE_DATED,
     EPISODES_ARE_ALERTS_OF_THEIR_OWN,
+    EXPECTED_SENDERS_ARE_LOGGED,
     INCOMPLETE_WINDOWS_ARE_BOUNDED,
     POINTS_GAIN_FIELDS,
     REPLACEMENTS_HEED_EVERY_LOSS,

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.sequencer.watermarks;
 
+import dev.millrace.engine.time.rules.Level10;
 import dev.millrace.cluster.sequencer.clock.SteadiedClock;
 import dev.millrace.cluster.sequencer.commands.Decision;
 import dev.millrace.cluster.sequencer.commands.Decision.StreamsHeldUp.Severity;
@@ -136,16 +137,16 @@ public final class HoldRule {
                         .forEach(stream -> noteSign(stream, severity, proposal, time));
             } else if (envelope.submission() instanceof Submission.LandingLate rows && isLive(rows.streamId())) {
                 noteLateLanding(view.catalog().stream(rows.streamId()), rows, time);
+            } else if (envelope.submission() instanceof Submission.Expects word) {
+                make.accept(new Change.ExpectationsChanged(word.memberId(), word.expectations()));
             } else if (envelope.submission() instanceof Submission.LateAsUsual usual) {
                 noteLateness(usual, time);
             } else if (envelope.submission() instanceof Submission.Behind behind && isLive(behind.streamId())) {
                 make.accept(new Change.ProducersBehind(behind.streamId(), time, behind.producers()));
             } else if (batchIn(envelope.submission()) instanceof Submission.DurableBatch batch) {
                 for (Submission.Request request : batch.requests()) {
-                    if (request.number() != null
-                            && request.number().condition() instanceof Condition.Lost lost
-                            && isLive(batch.streamId())) {
-                        noteLoss(view.catalog().stream(batch.streamId()), lost.since(), time);
+                    if (request.number() != null && request.number().condition() != null && isLive(batch.streamId())) {
+                        noteWord(view.catalog().stream(batch.streamId()), request.number(), time);
                     }
                 }
             }
@@ -274,6 +275,18 @@ public final class HoldRule {
     private static Submission batchIn(Submission submission) {
         Submission bare = submission instanceof Submission.StampedBatch stamped ? stamped.synced() : submission;
         return bare instanceof Submission.SyncedBatch synced ? synced.batch() : bare;
+    }
+
+    /** A repeat of an end may be a stray copy, from before its producer began again. */
+    private void noteWord(StreamInfo stream, ProducerNumber number, long time) {
+        if (number.condition() instanceof Condition.Lost lost) {
+            noteLoss(stream, lost.since(), time);
+        } else if (number.statesEnd()
+                && view.follows(Level10.EXPECTED_SENDERS_ARE_LOGGED)
+                && (!number.goesByNumber() || acceptedAt.applyAsLong(number) == Long.MAX_VALUE)) {
+            make.accept(new Change.SenderFinished(
+                    new Stranded.Sender(stream.id(), ProducerNumber.hashOf(number.producerId()))));
+        }
     }
 
     /** It reaches over a second ahead, so that a source which goes on losing rows need say so only once a second. */
