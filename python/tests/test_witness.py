@@ -16,6 +16,7 @@ class Node(http.server.ThreadingHTTPServer):
     def __init__(self) -> None:
         super().__init__(("127.0.0.1", 0), Acknowledger)
         self.cluster_id = "first"
+        self.finished: list[str] = []
         self.witnesses: list[tuple[str | None, str | None]] = []
 
 
@@ -24,7 +25,10 @@ class Acknowledger(http.server.BaseHTTPRequestHandler):
 
     def do_POST(self) -> None:
         self.rfile.read(int(self.headers["Content-Length"]))
-        self.server.witnesses.append((self.headers["Witness"], self.headers["Cluster-Id"]))
+        if self.headers["Sent-Through"] == "end":
+            self.server.finished.append(self.headers["Producer-Id"])
+        else:
+            self.server.witnesses.append((self.headers["Witness"], self.headers["Cluster-Id"]))
         self.send_response(200)
         self.send_header("Cluster-Id", self.server.cluster_id)
         self.end_headers()
@@ -38,6 +42,18 @@ def node() -> Iterator[Node]:
         threading.Thread(target=server.serve_forever).start()
         yield server
         server.shutdown()
+
+
+def test_a_producer_says_that_it_has_finished_unless_its_caller_states_progress(node: Node) -> None:
+    cluster = millrace.connect(f"http://127.0.0.1:{node.server_port}")
+    with cluster.producer("s") as producer:
+        producer.append(n=1)
+    assert len(node.finished) == 1
+
+    with cluster.producer("s") as producer:
+        producer.append(n=1)
+        producer.send_through(5)
+    assert len(node.finished) == 1
 
 
 def test_a_clients_witness_outlasts_its_producers(node: Node) -> None:

@@ -1,5 +1,6 @@
 """Sends rows to a stream, in order and exactly once."""
 
+import contextlib
 import datetime
 import itertools
 import json
@@ -22,6 +23,7 @@ MOST_BATCHES = 32
 PATIENCE = 0.3
 BYTES_PER_SECOND_OF_PATIENCE = 2_000_000
 BACKLOG_SECONDS = 0.5
+FAREWELL_SECONDS = 1.0
 
 
 @dataclass
@@ -57,6 +59,8 @@ class Producer:
         self._batches: deque[_Batch] = deque()
         self._failure: UnsentRowsError | None = None
         self._has_raised = False
+        self._has_stated = False
+        self._has_ended = False
         self._closed_because: str | None = None
         threading.Thread(target=self._send_all, name=f"millrace producer of {stream}", daemon=True).start()
         process.finish_at_exit(self.finish)
@@ -92,6 +96,7 @@ class Producer:
                 self._batches.append(_Batch())
                 self._changed.notify_all()
             self._batches[-1].sent_through = sent_through
+            self._has_stated = True
 
     def flush(self) -> None:
         """Waits until the rows so far are saved."""
@@ -101,10 +106,11 @@ class Producer:
             self._raise_failure()
 
     def close(self) -> None:
-        """Waits until all rows are saved. Safe to repeat."""
+        """Waits until all rows are saved, and tells the cluster that no more will come. Safe to repeat."""
         with self._lock:
             self._closed_because = "the producer is closed"
             self._changed.notify_all()
+            self._changed.wait_for(lambda: self._has_ended)
         self.flush()
         process.forget(self.finish)
 
@@ -119,6 +125,7 @@ class Producer:
         self._changed = threading.Condition(self._lock)
         self._batches = deque()
         self._failure = None
+        self._has_ended = True
         self._closed_because = str(process.forked_error("producer"))
 
     def _add(self, line: str) -> None:
@@ -151,12 +158,23 @@ class Producer:
                 with self._lock:
                     self._batches.popleft()
                     self._changed.notify_all()
+            self._say_finished()
         except MillraceError as error:
             self._fail(error)
         except Exception as error:  # Whoever waits must hear of it.
             self._fail(MillraceError("outcome_unknown", f"the request may have been applied: {error!r}"))
         finally:
             self._route.close()
+            with self._lock:
+                self._has_ended = True
+                self._changed.notify_all()
+
+    def _say_finished(self) -> None:
+        """So that the stream does not wait for this producer if its node fails. A caller that states progress does that itself."""
+        if self.accepted and not self._has_stated:
+            headers = {"Producer-Id": self._id, "Sent-Through": "end"}
+            with contextlib.suppress(MillraceError):
+                self._route.call(Request("POST", self._path, PATIENCE, b"", lambda: headers), FAREWELL_SECONDS)
 
     def _fail(self, cause: MillraceError) -> None:
         with self._lock:

@@ -53,7 +53,8 @@ class MqttInTest extends MqttFixture {
     @ValueSource(strings = {"false", "true"})
     void aWatermarkOnTheClockWaitsWhileTheConnectorIsAway(String oldVersion) throws Exception {
         String stream = "timed_" + oldVersion;
-        client.sql("CREATE STREAM " + stream + " (ts TIMESTAMP, WATERMARK FOR ts AS accepted_at - INTERVAL '2' SECOND)");
+        client.sql(
+                "CREATE STREAM " + stream + " (ts TIMESTAMP, WATERMARK FOR ts AS accepted_at - INTERVAL '2' SECOND)");
         ChildJvm connector = connect(stream, broker.url(), "--mqtt3=" + oldVersion);
         connector.awaitOutput("Reading");
         for (int sent = 1; sent <= 3; sent++) {

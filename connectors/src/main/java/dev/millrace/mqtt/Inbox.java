@@ -1,6 +1,5 @@
 package dev.millrace.mqtt;
 
-import java.util.OptionalLong;
 import dev.millrace.connector.Attempts;
 import dev.millrace.connector.Target;
 import dev.millrace.records.MillraceException;
@@ -8,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,5 @@
 package dev.millrace.mqtt;
 
-import java.util.OptionalLong;
 import dev.millrace.connector.Attempts;
 import dev.millrace.connector.ConnectorFailure;
 import dev.millrace.connector.Fields;
@@ -39,6 +38,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;

@@ -1,9 +1,5 @@
 package dev.millrace.mqtt;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.TimeUnit;
-import dev.millrace.records.Watermark;
-import dev.millrace.records.SentThrough;
 import dev.millrace.connector.Attempts;
 import dev.millrace.connector.CountFromZero;
 import dev.millrace.connector.MessageRows;
@@ -18,14 +14,18 @@ import dev.millrace.records.EncodedRows;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Schema;
+import dev.millrace.records.SentThrough;
+import dev.millrace.records.Watermark;
 import dev.millrace.records.text.RejectedRows;
 import dev.millrace.records.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Saves one connection's messages in a stream, each batch once, through any failure of the cluster's that passes. Its methods throw an

@@ -1,11 +1,11 @@
 package dev.millrace.client.transport;
 
-import dev.millrace.records.text.RecordFormat;
-import dev.millrace.records.SentThrough;
 import dev.millrace.records.Condition;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.ProducerNumber;
+import dev.millrace.records.SentThrough;
+import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
 import java.util.ArrayDeque;
 import java.util.Deque;

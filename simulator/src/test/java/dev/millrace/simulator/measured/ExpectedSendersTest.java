@@ -132,7 +132,10 @@ final class ExpectedSendersTest {
         isResting[0] = true;
         if (restarts) {
             ward.sick.machine().kill();
-            ward.desk.world.runUntil(() -> ward.sick.node() != null && ((Node) ward.sick.node()).ticks().self() != null, 30_000);
+            ward.desk.world.runUntil(
+                    () -> ward.sick.node() != null
+                            && ((Node) ward.sick.node()).ticks().self() != null,
+                    30_000);
             ward.runFor(300);
         }
         ward.sick.machine().pause();

@@ -118,7 +118,10 @@ final class Sightings {
         Use reported = usesOf(member).get(sender);
         return reported != null
                 ? reported
-                : new Use(silentSince, Patience.TURNS_MISSED * view.expectationOf(member, sender).roundMs());
+                : new Use(
+                        silentSince,
+                        Patience.TURNS_MISSED
+                                * view.expectationOf(member, sender).roundMs());
     }
 
     /** A time at or after which the sender has sent a request to some other member, or 0. */

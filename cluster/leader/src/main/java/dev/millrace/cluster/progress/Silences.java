@@ -202,7 +202,8 @@ final class Silences {
             signs.add(away, streams, Severity.PAST_BOUND);
         } else if (view.waitsOnlyForServingNodes()) {
             Set<Integer> ids = streams.stream().map(StreamInfo::id).collect(Collectors.toSet());
-            Stream<Sender> outstanding = strandedAt(away).filter(sender -> !view.expectationOf(away, sender).hasLapsedAt(time));
+            Stream<Sender> outstanding = strandedAt(away)
+                    .filter(sender -> !view.expectationOf(away, sender).hasLapsedAt(time));
             List<StreamInfo> freed = streamsOf(outstanding).stream()
                     .filter(stream -> !ids.contains(stream.id()))
                     .toList();

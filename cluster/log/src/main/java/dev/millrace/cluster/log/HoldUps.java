@@ -1,6 +1,5 @@
 package dev.millrace.cluster.log;
 
-import dev.millrace.records.Ack;
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Loop;
@@ -12,6 +11,7 @@ import dev.millrace.cluster.view.Patience;
 import dev.millrace.cluster.view.Stranded.Sender;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Submission;
+import dev.millrace.records.Ack;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.ProducerNumber;
 import java.util.ArrayDeque;

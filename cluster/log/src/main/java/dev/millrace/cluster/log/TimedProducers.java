@@ -104,7 +104,8 @@ public final class TimedProducers {
         newcomers.remove(sender);
         if (finished != null && finished.isRun()) {
             Sender next = Sender.anyOf(sender.streamId());
-            habits.computeIfAbsent(next, unused -> new Habit(finished.heardAtMs())).expectRunAfter(finished);
+            habits.computeIfAbsent(next, unused -> new Habit(finished.heardAtMs()))
+                    .expectRunAfter(finished);
             newcomers.add(next);
         }
     }
@@ -209,7 +210,8 @@ public final class TimedProducers {
                 .filter(each -> each.getValue().isExpectedAt(nowMs)
                         && view.catalog().isLive(each.getKey().streamId()))
                 .flatMap(each -> each.getValue()
-                        .sightingsOf(each.getKey(), turns.areTakenBy(each.getKey().producer()), nowMs))
+                        .sightingsOf(
+                                each.getKey(), turns.areTakenBy(each.getKey().producer()), nowMs))
                 .toList();
     }
 
@@ -226,7 +228,10 @@ public final class TimedProducers {
         List<Expectation> news = habits.entrySet().stream()
                 .filter(each -> listed.contains(each.getKey()))
                 .map(each -> each.getValue()
-                        .expectationOf(each.getKey(), turns.areLastinglyTakenBy(each.getKey().producer(), nowMs), nowMs))
+                        .expectationOf(
+                                each.getKey(),
+                                turns.areLastinglyTakenBy(each.getKey().producer(), nowMs),
+                                nowMs))
                 .filter(newer -> !view.expectationOf(self, newer.sender()).standsFor(newer))
                 .limit(MOST_NAMED)
                 .toList();

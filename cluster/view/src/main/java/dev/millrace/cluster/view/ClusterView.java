@@ -138,7 +138,8 @@ public final class ClusterView {
 
     /** For one of the member's senders. */
     public Expectation expectationOf(Member member, Stranded.Sender sender) {
-        Expectation logged = members.expectations.getOrDefault(member.id(), Map.of()).get(sender);
+        Expectation logged =
+                members.expectations.getOrDefault(member.id(), Map.of()).get(sender);
         return logged == null ? Expectation.usualOf(sender) : logged;
     }
 

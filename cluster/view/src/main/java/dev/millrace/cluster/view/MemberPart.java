@@ -1,8 +1,8 @@
 package dev.millrace.cluster.view;
 
-import java.util.LinkedHashMap;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -48,7 +48,8 @@ final class MemberPart implements ViewPart {
         changes.on(Change.StreamsServed.class, this::replaceSenders);
         changes.on(Change.SendersChanged.class, this::changeSenders);
         changes.on(Change.ExpectationsChanged.class, this::changeExpectations);
-        changes.on(Change.SenderFinished.class, finished -> senders.keySet().forEach(id -> strike(id, finished.sender())));
+        changes.on(
+                Change.SenderFinished.class, finished -> senders.keySet().forEach(id -> strike(id, finished.sender())));
     }
 
     private void setRobbed(List<Integer> ids) {

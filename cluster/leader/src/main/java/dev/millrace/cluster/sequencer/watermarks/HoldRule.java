@@ -1,6 +1,5 @@
 package dev.millrace.cluster.sequencer.watermarks;
 
-import dev.millrace.engine.time.rules.Level10;
 import dev.millrace.cluster.sequencer.clock.SteadiedClock;
 import dev.millrace.cluster.sequencer.commands.Decision;
 import dev.millrace.cluster.sequencer.commands.Decision.StreamsHeldUp.Severity;
@@ -18,6 +17,7 @@ import dev.millrace.engine.Lane;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Holds;
 import dev.millrace.engine.time.Landed;
+import dev.millrace.engine.time.rules.Level10;
 import dev.millrace.engine.time.rules.Level3;
 import dev.millrace.engine.time.rules.Level5;
 import dev.millrace.engine.time.rules.Level7;
