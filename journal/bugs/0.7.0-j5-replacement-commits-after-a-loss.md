@@ -19,6 +19,9 @@
 
 The other users of `NamedLosses.latestAt` were read. They ask which computed results a named loss has made void, which a witnessed one never does. Raised keys already ask about both kinds, for each query.
 
-**Cost.** A commit that states its count waits for one more tick. A node of 0.6.0 refuses the clause, so the command must not be newer than the nodes.
+**Cost.** A commit that states its count waits for one more tick.
+
+**What the first fix broke.** A node of 0.6.0 refuses the clause, so the new command failed during an upgrade, as a model testing the operator's tools found. On that refusal it now asks for the staged table's count itself, and commits without the clause.
+That was tried against a real node of 0.6.0, and has no test in the build, which has no such node.
 
 **Tests.** `ChangingTablesTest.aCommitThatStatesItsRowsNeedsJustSoManyAndMayBeRepeated`, and `WitnessTest.aProofRefusesTheReplacementsThatWereBegunBeforeTheLoss`.

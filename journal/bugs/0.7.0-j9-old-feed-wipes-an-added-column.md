@@ -20,3 +20,6 @@ A staged table knows which columns no change has given. Its saved copy ends in a
 **Cost.** A program that relied on leaving a column out to clear it must now send it empty.
 
 **Tests.** `ChangingTablesTest.aColumnThatAHeaderOrAnOlderWriterLeavesOutKeepsItsValue` and `soDoesOneThatAllOfAReplacementLeavesOut`.
+
+**What the first fix missed.** A model testing it found that `ingest` encodes the rest of a part again when it resumes in the middle of one, which made the NULLs real. `run` encodes all its rows again too. Both now pass on what was left out,
+and `CommandsTest` and `RunCommandTest.aTableKeepsAColumnThatAFilesHeaderLeavesOut` have the cases.

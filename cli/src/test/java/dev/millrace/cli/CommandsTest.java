@@ -134,6 +134,14 @@ class CommandsTest {
         assertThat(succeed("ingest", url, "SITES", good, "--replace")).contains("replaced all the rows");
         assertThat(succeed("table", url, "sites").lines()).containsExactly("{\"k\":2,\"site\":\"south\",\"kva\":1.5}");
 
+        Path moves = Files.writeString(dir.resolve("moves.csv"), "k,site\n9,east\n");
+        succeed("ingest", url, "sites", moves.toString(), "--producer-id=moves");
+        Files.writeString(moves, "k,site\n9,east\n2,west\n");
+        succeed("ingest", url, "sites", moves.toString(), "--producer-id=moves");
+        assertThat(succeed("table", url, "sites").lines())
+                .as("a column that a resumed file leaves out")
+                .contains("{\"k\":2,\"site\":\"west\",\"kva\":1.5}");
+
         Path none = Files.writeString(dir.resolve("none.csv"), "");
         assertThat(run("ingest", url, "sites", none.toString(), "--replace").err())
                 .contains("is empty");

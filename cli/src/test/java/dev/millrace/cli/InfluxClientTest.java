@@ -253,6 +253,34 @@ class InfluxClientTest {
     }
 
     @Test
+    void aNumberThatIsUsedForAnotherBodyIsRefused() throws Exception {
+        client.sql("CREATE STREAM events (k INT)");
+        List<Integer> statuses = new ArrayList<>();
+        for (String body :
+                List.of("events k=1\nevents k=2", "events k=1\nevents k=3", "events k=1", "events k=1\nevents k=2")) {
+            try (Response response =
+                    send(post("", body).header("Producer-Id", "restarted").header("Producer-Seq", "0"))) {
+                statuses.add(response.code());
+            }
+        }
+        assertThat(statuses).containsExactly(204, 409, 409, 204);
+        assertThat(Logs.column(client, "events", "k")).containsExactly(1L, 2L);
+    }
+
+    @Test
+    void aDeletionIsNeverJoinedToAnotherLine() throws Exception {
+        client.sql("CREATE TABLE moved (k INT PRIMARY KEY, feeder INT)");
+        write(0, token, "moved,k=1 _deleted=true\nmoved,k=1 feeder=18");
+        write(0, token, "moved,k=2 feeder=19 10\nmoved,k=2 _deleted=true 10\nmoved,k=3 _deleted=true 10");
+        write(0, token, "moved,k=3 feeder=20 10");
+
+        assertThat(asAdmin("table", "moved").lines())
+                .containsExactly("{\"k\":1,\"feeder\":18}", "{\"k\":2,\"feeder\":19}");
+        assertThat(Logs.column(client, "moved_rejected", "content"))
+                .containsExactly("moved,k=2 _deleted=true 10", "moved,k=3 feeder=20 10");
+    }
+
+    @Test
     void aRejectedPointCountsOnceItsColumnExists() throws Exception {
         client.sql("CREATE STREAM grown (k INT)");
         String body = "grown k=1i 5\ngrown,host=a k=2i 5";

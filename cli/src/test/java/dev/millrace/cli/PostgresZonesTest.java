@@ -171,6 +171,22 @@ class PostgresZonesTest {
     }
 
     @Test
+    void anOrderToAnAlarmNamesItsKeysInTheSessionsZone() throws Exception {
+        try (Connection jdbc = inBerlin("")) {
+            execute(
+                    jdbc,
+                    "CREATE STREAM slots (slot TIMESTAMP, kw INT); CREATE ALARM hot ON slots PER slot RAISE WHEN kw > 0 REPORT kw");
+            cluster.ingest("slots", "slot,kw\n2027-01-10T07:00:00Z,7\n2027-01-10T08:00:00Z,8\n");
+            execute(jdbc, "SHELVE ALARM hot WHERE slot = '2027-01-10 09:00' FOR 1 HOUR");
+            execute(jdbc, "CLEAR ALARM hot WHERE slot = '2027-01-10 08:00'");
+
+            assertThat(ask(jdbc, "SELECT kw FROM raised(hot) WHERE kw > ? AND _shelved_until IS NOT NULL", 0))
+                    .containsExactly("8");
+            assertThat(ask(jdbc, "SELECT kw FROM raised(hot) WHERE kw > ?", 0)).containsExactly("8");
+        }
+    }
+
+    @Test
     void whatHasNoExactAnswerIsRefused() throws SQLException {
         try (Connection jdbc = inBerlin("")) {
             assertRefused("22023", "unknown time zone", () -> execute(jdbc, "SET TIME ZONE '+02:00'"));

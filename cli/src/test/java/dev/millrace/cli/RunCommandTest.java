@@ -123,6 +123,18 @@ class RunCommandTest {
     }
 
     @Test
+    void aTableKeepsAColumnThatAFilesHeaderLeavesOut() throws IOException {
+        String sql = READINGS.formatted("") + """
+                CREATE TABLE meters (k INT PRIMARY KEY, feeder INT, hi INT);
+                CREATE QUERY q AS SELECT feeder, hi FROM r JOIN meters USING (k)""";
+        String limits = "meters=" + write("limits.csv", "k,feeder,hi\n1,17,5\n2,17,6\n");
+        String moves = "meters=" + write("moves.csv", "k,feeder\n1,18\n");
+        String lifted = "meters=" + write("lifted.csv", "k,hi\n2,\n");
+        assertThat(csv(sql, "r=" + write("data.csv", "ts,k\n10,1\n20,2\n"), limits, moves, lifted, "--epoch=s"))
+                .containsExactly("18,5", "17,");
+    }
+
+    @Test
     void aLogThatWasReadBackKeepsItsLateRows() throws IOException {
         String data = write("log.ndjson", """
                 {"ts": 10, "k": 1, "_offset": 0, "accepted_at": 10}

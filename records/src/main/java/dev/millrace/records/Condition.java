@@ -1,6 +1,7 @@
 package dev.millrace.records;
 
 import dev.millrace.records.wire.ByteReader;
+import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -125,6 +126,17 @@ public sealed interface Condition
         private static long scattered(long stamp) {
             long product = stamp * 0x9E3779B97F4A7C15L;
             return product ^ (product >>> Integer.SIZE);
+        }
+
+        /** For a request whose number is {@linkplain ProducerNumber#forPoints its writer's}. The digest follows all else in the places. */
+        public SeriesPoints withBodyDigest(long digest) {
+            Bytes longer = new ByteWriter().putRaw(places).putLong(digest).view();
+            return new SeriesPoints(lines, asWritten, longer, joined, checksUnstamped);
+        }
+
+        /** Only for such a request. */
+        public long bodyDigest() {
+            return new ByteReader(places.slice(places.length() - Long.BYTES, Long.BYTES)).getLong();
         }
 
         public int rowCount() {

@@ -10,6 +10,8 @@ public record ProducerNumber(
     /** No user's name holds it, so no id of one user's can equal an id of another's. */
     private static final char AFTER_USER = '\n';
 
+    private static final String OF_POINTS = " (line protocol)";
+
     public ProducerNumber(String producerId, long sequence) {
         this(producerId, sequence, null);
     }
@@ -17,6 +19,21 @@ public record ProducerNumber(
     /** The same number, among a user's own ids. */
     public ProducerNumber ofUser(String user) {
         return new ProducerNumber(user + AFTER_USER + producerId, sequence, condition);
+    }
+
+    /**
+     * For one stream's part of a body of line protocol that has this number. Each part is a request, so each stream has an id of its own. Before
+     * level 10, such a number is ignored.
+     */
+    public ProducerNumber forPoints(Name stream, Condition.SeriesPoints points, long bodyDigest) {
+        return new ProducerNumber(
+                producerId + " to " + stream.key() + OF_POINTS, sequence, points.withBodyDigest(bodyDigest));
+    }
+
+    /** Null unless this is such a number. */
+    public Condition.@Nullable SeriesPoints numberedPoints() {
+        Condition bare = condition instanceof Condition.StampedPoints stamped ? stamped.points() : condition;
+        return bare instanceof Condition.SeriesPoints points && producerId.endsWith(OF_POINTS) ? points : null;
     }
 
     /** Whether a repeat is known by its sequence number. Otherwise its condition decides, and the id may be no client's. */

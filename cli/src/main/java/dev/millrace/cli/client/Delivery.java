@@ -96,6 +96,11 @@ final class Delivery {
         }
     }
 
+    /** How many records the stream has had. */
+    long nextOffset() {
+        return await(producer.send(new EncodedRows(Bytes.EMPTY, 0))).firstOffset();
+    }
+
     String position(String source) {
         return Futures.join(client.position(stream, source));
     }

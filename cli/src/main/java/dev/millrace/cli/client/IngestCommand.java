@@ -155,7 +155,7 @@ public final class IngestCommand extends ClientCommand {
                                 + "that names all of the table's columns");
             }
             isCommitting = true;
-            replacement.commit(accepted);
+            replacement.commit(accepted, delivery::nextOffset);
         } catch (MillraceException error) {
             throw Replacement.explain(error, isCommitting);
         }

@@ -4,6 +4,7 @@ import dev.millrace.client.MillraceClient;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
+import java.util.function.LongSupplier;
 
 /** The replacement of a table's rows by {@code ingest --replace}. Closing it gives it up, unless it has been committed. */
 final class Replacement implements AutoCloseable {
@@ -35,9 +36,24 @@ final class Replacement implements AutoCloseable {
         return staged;
     }
 
-    /** @param rows how many the cluster has acknowledged */
-    void commit(long rows) {
-        client.sql(alter + " COMMIT REPLACE '" + staged + "' EXPECTING " + rows + " ROWS");
+    /**
+     * A node of the release before does not know the count, so during an upgrade it may have to be checked here, a moment earlier.
+     *
+     * @param rows how many the cluster has acknowledged
+     * @param stagedRows asks how many it has now
+     */
+    void commit(long rows, LongSupplier stagedRows) {
+        String commit = alter + " COMMIT REPLACE '" + staged + "'";
+        try {
+            client.sql(commit + " EXPECTING " + rows + " ROWS");
+        } catch (MillraceException refusal) {
+            if (refusal.code() != ErrorCode.BAD_SQL) {
+                throw refusal;
+            } else if (stagedRows.getAsLong() != rows) {
+                throw new MillraceException(ErrorCode.DATA_LOST, "the cluster has lost some of the new rows");
+            }
+            client.sql(commit);
+        }
         isOver = true;
     }
 

@@ -5,6 +5,7 @@ import dev.millrace.cli.input.Progress;
 import dev.millrace.cli.input.RecordFile;
 import dev.millrace.records.EncodedRows;
 import dev.millrace.records.MillraceException;
+import dev.millrace.records.encoding.RowsReader;
 import dev.millrace.records.encoding.RowsWriter;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -13,7 +14,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +28,11 @@ final class Timeline implements AutoCloseable {
      * @param goesOn the next has more rows of that stream and instant
      */
     record Tick(Script.Source source, long first, long last, EncodedRows rows, boolean goesOn) {}
+
+    /** Rows are encoded together only if they are of one source, and their files' headers leave out the same of a table's columns. */
+    private record Layout(int sourceId, List<Integer> leftOut) {}
+
+    private record Read(Arrivals.Sorted rows, Layout layout) {}
 
     /** What the files showed of one stream's times. */
     static final class Span {
@@ -41,7 +49,8 @@ final class Timeline implements AutoCloseable {
     private final FileChannel scratch;
     private final PriorityQueue<SortedRun> runs = new PriorityQueue<>(SortedRun.BY_NEXT_ROW);
     private final Map<Script.Source, Span> spans = new LinkedHashMap<>();
-    private final Map<Integer, RowsWriter> writers = new HashMap<>();
+    private final Map<Layout, RowsWriter> writers = new HashMap<>();
+    private final Map<SortedRun, Layout> layouts = new HashMap<>();
 
     Timeline() throws IOException {
         scratch = FileChannel.open(
@@ -57,14 +66,16 @@ final class Timeline implements AutoCloseable {
         progress.begin("Reading " + path);
         SortedRun run = null;
         long above = Arrivals.NO_TIME;
-        try (RecordFile<Arrivals.Sorted> file = new RecordFile<>(path, arrivals.fileSchema(), flags, arrivals::sort)) {
-            for (RecordFile.Part<Arrivals.Sorted> part = file.next(); part != null; part = file.next()) {
-                Arrivals.Sorted rows = arrivals.below(above, part.content());
+        try (RecordFile<Read> file = new RecordFile<>(
+                path, arrivals.fileSchema(), flags, rows -> new Read(arrivals.sort(rows), layoutOf(rows, arrivals)))) {
+            for (RecordFile.Part<Read> part = file.next(); part != null; part = file.next()) {
+                Arrivals.Sorted rows = arrivals.below(above, part.content().rows());
                 if (part.rowCount() > 0) {
                     above = rows.bottom();
                     if (run == null || !run.mayGoOnWith(rows)) {
                         run = new SortedRun(arrivals, scratch, rows.first());
                         runs.add(run);
+                        layouts.put(run, part.content().layout());
                     }
                     run.append(rows);
                     span.rows += part.rowCount();
@@ -79,6 +90,14 @@ final class Timeline implements AutoCloseable {
         }
     }
 
+    private static Layout layoutOf(EncodedRows rows, Arrivals arrivals) {
+        return new Layout(
+                arrivals.source.id(),
+                RowsReader.leftOutOf(rows.bytes()).stream()
+                        .filter(column -> column < arrivals.arrivalColumn())
+                        .toList());
+    }
+
     Map<Script.Source, Span> spans() {
         return spans;
     }
@@ -90,13 +109,15 @@ final class Timeline implements AutoCloseable {
             return null;
         }
         Script.Source source = runs.element().arrivals.source;
+        Layout layout = Objects.requireNonNull(layouts.get(runs.element()));
         RowsWriter rows = writers.computeIfAbsent(
-                source.id(), id -> new RowsWriter(source.schema().types()));
+                layout, none -> new RowsWriter(source.schema().types()));
+        layout.leftOut().forEach(rows::leaveOut);
         long first = runs.element().nextTime();
         long through = source.schema().isTable() ? first : first - Math.floorMod(first, grainMs) + grainMs - 1;
         long last = first;
         SortedRun.Room room = new SortedRun.Room(mostBytes);
-        while (room.isLeft() && isNext(source, through)) {
+        while (room.isLeft() && isNext(source, through) && layout.equals(layouts.get(runs.element()))) {
             SortedRun run = runs.remove();
             // A tie with the next run goes back through the queue, unless this one has just won it.
             long rival = runs.isEmpty()
@@ -105,6 +126,8 @@ final class Timeline implements AutoCloseable {
             last = run.moveRows(Math.min(through, rival), rows, room);
             if (!run.isSpent()) {
                 runs.add(run);
+            } else {
+                layouts.remove(run);
             }
         }
         return new Tick(source, first, last, rows.finish(), isNext(source, last));

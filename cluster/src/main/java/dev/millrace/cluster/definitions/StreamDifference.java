@@ -12,7 +12,6 @@ import dev.millrace.sql.syntax.RuleSet;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -32,7 +31,6 @@ final class StreamDifference {
 
     private final Deployed deployed;
     private final Map<String, Wanted> wanted = new LinkedHashMap<>();
-    private final Set<String> setRetentions = new HashSet<>();
 
     /** The columns in each CREATE. An export has the later ones in ALTER statements. */
     private final Map<String, List<String>> createdWith = new HashMap<>();
@@ -45,6 +43,7 @@ final class StreamDifference {
         Iterator<Statement> meanings = Edits.meaningOf(
                         rules, name -> declared.contains(name.key()) ? null : deployed.known.stream(name))
                 .iterator();
+        Map<String, Long> setRetentions = new HashMap<>();
         for (Rule rule : rules) {
             String key = rule.name().key();
             Wanted before = wanted.get(key);
@@ -55,8 +54,13 @@ final class StreamDifference {
                 throw rule.refusal(
                         ErrorCode.BAD_SQL,
                         "a table's rows are no definition; replace them with 'millrace ingest --replace'");
-            } else if (meaning instanceof Statement.SetRetention) {
-                setRetentions.add(key);
+            } else if (meaning instanceof Statement.SetRetention set) {
+                if (setRetentions.computeIfAbsent(key, none -> set.retentionMs()) != set.retentionMs()) {
+                    throw rule.refusal(
+                            ErrorCode.NAME_IN_USE,
+                            "another ALTER STREAM gives " + rule.name().written()
+                                    + " a different retention; keep only one of them");
+                }
             } else if (meaning instanceof Statement.CreateStream create) {
                 createdWith.put(key, shapesOf(create.schema()));
             }
@@ -139,14 +143,12 @@ final class StreamDifference {
                 edits.report(ApplyPlan.Action.CREATED, first, null);
                 return;
             }
-            if (each.stream.retentionMs() < live.retentionMs()
-                    && !live.schema().isTable()
-                    && !setRetentions.contains(key)) {
+            if (each.stream.retentionMs() < live.retentionMs() && !live.schema().isTable()) {
                 // A file that is out of date must not delete records.
                 throw first.refusal(
                         ErrorCode.NAME_IN_USE,
                         live.name().written()
-                                + " already exists, and its retention is longer; to shorten it and delete records, add ALTER STREAM ... SET (retention)");
+                                + " already exists, and its retention is longer; mend the rules, or to delete records, first send ALTER STREAM ... SET (retention) by itself");
             }
             List<String> changes = changesOf(live, each.stream, first);
             changes.forEach(change -> edits.add(

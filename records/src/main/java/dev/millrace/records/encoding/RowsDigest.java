@@ -42,7 +42,7 @@ public final class RowsDigest {
         return hash.getAsLong();
     }
 
-    /** Takes in so many of the first rows, and returns the others. */
+    /** Takes in so many of the first rows, and returns the others. All must have left out the same columns. */
     public EncodedRows add(EncodedRows rows, int count) {
         if (count == 0) {
             return rows;
@@ -53,6 +53,7 @@ public final class RowsDigest {
         boolean[] all = new boolean[types.size()];
         Arrays.fill(all, true);
         reader.reset(rows.bytes());
+        RowsReader.leftOutOf(rows.bytes()).forEach(others::leaveOut);
         for (int left = count; reader.next(batch, all); ) {
             int taken = Math.min(left, batch.rowCount());
             for (int row = 0; row < taken; row++) {

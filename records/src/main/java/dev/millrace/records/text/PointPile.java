@@ -79,7 +79,9 @@ final class PointPile {
 
     /** Of the line that was last noted. */
     void noteIn(SplitPoints splits) {
-        if (line.stamp.isEmpty()) {
+        if (line.stamp.isEmpty() && writer.isDeletion()) {
+            splits.noteDeletion(series);
+        } else if (line.stamp.isEmpty()) {
             splits.noteUnstamped(line.measurement.start, series, (BitSet)
                     writer.fieldColumns().clone());
         } else {

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the points of one body of line protocol into rows of one stream. */
@@ -81,6 +82,9 @@ final class PointWriter {
                 rows.putLong(timeColumn, time);
             }
             KeyChecker.check(schema, rows);
+            if (isDeletion()) {
+                lineFields.set(0, types.length);
+            }
         } catch (MillraceException fault) {
             rows.discardRow();
             throw fault;
@@ -90,6 +94,9 @@ final class PointWriter {
     /** Adds another line of the same point, which is sound by itself. If it contradicts the row, this adds none of it and says why. */
     @Nullable
     String join() {
+        if (isDeletion() != lineDeletes()) {
+            return "an earlier line of its series has this timestamp, and only one of the two deletes the row";
+        }
         for (int index = 0; index < line.pairCount(); index++) {
             Pair pair = line.pair(index);
             int column = columnOf(index, pair.key);
@@ -108,6 +115,18 @@ final class PointWriter {
             }
         }
         return null;
+    }
+
+    /** Whether the unfinished row deletes a table's. That speaks for all of its fields. */
+    boolean isDeletion() {
+        return schema.isTable() && rows.has(schema.deletedPlace()) && numbers[schema.deletedPlace()] != 0;
+    }
+
+    private boolean lineDeletes() {
+        return schema.isTable()
+                && IntStream.range(0, line.pairCount())
+                        .anyMatch(index -> columnOf(index, line.pair(index).key) == schema.deletedPlace()
+                                && parseBoolean(line.pair(index)));
     }
 
     /** Ends the row. Returns how much the encoded rows grew. */

@@ -54,6 +54,11 @@ final class SplitPoints {
         }
     }
 
+    /** For a line with no stamp that is a row by itself, and after which its series begins another. */
+    void noteDeletion(long series) {
+        unstamped.remove(series);
+    }
+
     /** Whether an earlier line begins its point. */
     boolean isLater(int line) {
         return laterLines.get(line);

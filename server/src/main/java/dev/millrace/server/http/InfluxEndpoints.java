@@ -40,6 +40,7 @@ final class InfluxEndpoints {
                 body -> new LineWrite(
                                 request.node(),
                                 new Delivery(body, precision, LineWrite.SOURCE, id, number != null),
+                                number,
                                 request.thread())
                         .run()
                         .thenApply(InfluxEndpoints::reply),

@@ -32,6 +32,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +58,7 @@ final class LineWrite {
 
     private final Session node;
     private final Delivery delivery;
+    private final @Nullable ProducerNumber number;
     private final Executor thread;
     private final long arrivedAt = System.currentTimeMillis();
     private final Map<String, StreamInfo> streams = new ConcurrentHashMap<>();
@@ -66,7 +68,9 @@ final class LineWrite {
     private volatile boolean partlyApplied;
     private volatile boolean perhapsApplied;
 
-    LineWrite(Session node, Delivery delivery, Executor connectionThread) {
+    /** @param number its writer's, if it gave one */
+    LineWrite(Session node, Delivery delivery, @Nullable ProducerNumber number, Executor connectionThread) {
+        this.number = number;
         this.node = node;
         this.delivery = delivery;
         thread = delivery.body().length() <= BYTES_ON_CONNECTION_THREAD ? connectionThread : READERS;
@@ -129,9 +133,10 @@ final class LineWrite {
 
     /** The rejected rows go first, so that a body whose bad points have nowhere to go is refused whole. */
     private CompletableFuture<Written> send(Sorted sorted) {
+        BiFunction<Name, Condition.SeriesPoints, ProducerNumber> numbering = numberingOf(sorted);
         return all(sorted.rejected().entrySet().stream().map(part -> sendRejected(part.getKey(), part.getValue())))
-                .thenCompose(saved ->
-                        all(sorted.rows().entrySet().stream().map(part -> sendPoints(part.getKey(), part.getValue()))))
+                .thenCompose(saved -> all(sorted.rows().entrySet().stream()
+                        .map(part -> sendPoints(part.getKey(), part.getValue(), numbering))))
                 .handle((saved, failure) -> {
                     if (failure != null) {
                         throw explained(refusalIn(failure), sorted.stamped() || delivery.isNumbered());
@@ -140,17 +145,34 @@ final class LineWrite {
                 });
     }
 
+    /** Points with stamps are known by those, so only a body that has others needs its writer's number. */
+    private BiFunction<Name, Condition.SeriesPoints, ProducerNumber> numberingOf(Sorted sorted) {
+        ProducerNumber writers = number;
+        if (writers == null || sorted.stamped()) {
+            return (stream, points) -> unnumbered(points);
+        }
+        long digest = (long) delivery.body().length() << Integer.SIZE
+                | Integer.toUnsignedLong(delivery.body().checksum());
+        return (stream, points) -> writers.forPoints(stream, points, digest);
+    }
+
+    private static ProducerNumber unnumbered(Condition condition) {
+        return new ProducerNumber(SOURCE, 0, condition);
+    }
+
     private CompletableFuture<Void> sendRejected(Name stream, Rejected part) {
         long retentionMs = lookedUp(stream).map(StreamInfo::retentionMs).orElse(Limits.DEFAULT_RETENTION_MS);
+        ProducerNumber byLines = part.points() == null ? null : unnumbered(part.points());
         return node.rejectedOf(stream, retentionMs)
-                .thenCompose(companion -> sendPart(companion.name(), part.rows().bytes(), part.points()))
+                .thenCompose(companion -> sendPart(companion.name(), part.rows().bytes(), byLines))
                 .thenRun(() -> rejectedRows.addAndGet(part.rows().rowCount()));
     }
 
     /** The name may have become another stream's since it was looked up. */
-    private CompletableFuture<Void> sendPoints(Name stream, Taken part) {
+    private CompletableFuture<Void> sendPoints(
+            Name stream, Taken part, BiFunction<Name, Condition.SeriesPoints, ProducerNumber> numbering) {
         ColumnClaim claim = ColumnClaim.ofText(lookedUp(stream).orElseThrow().schema());
-        return sendPart(stream, claim.on(part.rows().bytes()), part.condition())
+        return sendPart(stream, claim.on(part.rows().bytes()), numbering.apply(stream, part.condition()))
                 .thenCompose(ack -> ack.refused() == null
                         ? CompletableFuture.completedFuture(null)
                         : sendRefused(stream, part, ack.refused())
@@ -161,7 +183,7 @@ final class LineWrite {
     /** Each round has fewer lines, since these were refused for others that it lacks. */
     private CompletableFuture<Void> sendAdditions(Taken part, List<RefusedLines> refused) {
         return LineProtocol.additionsOf(delivery, part, refused)
-                .map(rest -> new LineWrite(node, rest, thread).run().thenAccept(written -> {
+                .map(rest -> new LineWrite(node, rest, null, thread).run().thenAccept(written -> {
                     rejectedRows.addAndGet(written.rejectedRows());
                     lateRows.addAndGet(written.lateRows());
                 }))
@@ -185,9 +207,8 @@ final class LineWrite {
                 .findAny();
     }
 
-    private CompletableFuture<Ack> sendPart(Name stream, Bytes rows, @Nullable Condition condition) {
-        ProducerNumber number = condition == null ? null : new ProducerNumber(SOURCE, 0, condition);
-        return node.ingest(stream.key(), RecordFormat.BINARY, rows, number).handle((ack, failure) -> {
+    private CompletableFuture<Ack> sendPart(Name stream, Bytes rows, @Nullable ProducerNumber ofPart) {
+        return node.ingest(stream.key(), RecordFormat.BINARY, rows, ofPart).handle((ack, failure) -> {
             if (failure != null) {
                 MillraceException refusal = refusalIn(failure);
                 if (refusal.leavesDoubt() || refusal.code() == ErrorCode.OUTCOME_UNKNOWN) {
@@ -211,6 +232,10 @@ final class LineWrite {
             return refusal;
         }
         String others = partlyApplied ? "some streams took their rows, and another said: " : "";
+        if (refusal.code() == ErrorCode.SEQUENCE_REUSED || refusal.code() == ErrorCode.SEQUENCE_TOO_OLD) {
+            // No resend could mend it.
+            return new MillraceException(refusal.code(), others + refusal.getMessage());
+        }
         return new MillraceException(
                 mayBeResent || isUntouched ? ErrorCode.UNAVAILABLE : ErrorCode.OUTCOME_UNKNOWN,
                 others + refusal.getMessage(),

@@ -28,7 +28,8 @@ import java.util.stream.IntStream;
 /** Tells what kind a statement is, and makes its portal. Only running that portal changes anything. */
 final class Commands {
     private static final Set<String> ENDINGS = Set.of("COMMIT", "END", "ROLLBACK", "ABORT");
-    private static final Set<String> WRITES = Set.of("INSERT", "UPSERT", "UPDATE", "DELETE");
+    private static final Set<String> ZONED =
+            Set.of("INSERT", "UPSERT", "UPDATE", "DELETE", "ACKNOWLEDGE", "SHELVE", "CLEAR");
     private static final Set<String> NOISE = Set.of("", "WORK", "TRANSACTION");
 
     /** PostgreSQL's statements that have no counterpart here. */
@@ -156,7 +157,7 @@ final class Commands {
         };
         return Portal.ofAction(() -> {
             SessionZone zone = settings.zone();
-            boolean hasZone = WRITES.contains(outline.keyword(0)) && !zone.isUtc();
+            boolean hasZone = ZONED.contains(outline.keyword(0)) && !zone.isUtc();
             transaction.add(hasZone ? text + " WITH (time_zone = '" + zone.name() + "')" : text);
             return tag;
         });

@@ -116,14 +116,18 @@ final class BackfillTest {
     }
 
     @Test
-    void applyLengthensARetentionAndShortensOneOnlyWhenToldTo() {
+    void applyLengthensARetentionAndNeverShortensOne() {
         Desk desk = new Desk(BRIEF);
         desk.sql("APPLY;" + STREAM);
         desk.world.runFor(200);
         assertThat(desk.view(0).catalog().findStream("s").retentionMs()).isEqualTo(86_400_000);
         assertThatThrownBy(() -> desk.sql("APPLY;" + BRIEF)).hasMessageContaining("its retention is longer");
-        desk.sql("APPLY;" + STREAM
-                + "; ALTER STREAM s SET (retention = '1 minute'); CREATE QUERY q WITH (backfill = '9 s')" + COUNTS);
+        String shorter = "; ALTER STREAM s SET (retention = '1 minute')";
+        assertThatThrownBy(() -> desk.sql("APPLY;" + STREAM + shorter)).hasMessageContaining("its retention is longer");
+        assertThatThrownBy(() -> desk.sql("APPLY;" + STREAM + shorter + "; ALTER STREAM s SET (retention = '2 days')"))
+                .hasMessageContaining("a different retention");
+        desk.sql("ALTER STREAM s SET (retention = '30 seconds')");
+        desk.sql("APPLY;" + STREAM + shorter + "; CREATE QUERY q WITH (backfill = '9 s')" + COUNTS);
         assertThat(desk.status().problems()).isEmpty();
         assertThat(desk.view(0).catalog().findStream("s").retentionMs()).isEqualTo(60_000);
         assertThat(desk.view(0).backfills().all()).hasSize(1);

@@ -13,6 +13,7 @@ import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
 import java.util.Map;
 import java.util.UUID;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -36,25 +37,40 @@ final class RepeatedPointsTest {
         assertThat(late).as("late rows").isZero();
     }
 
+    /** The reader's id differs each time, so no line's fingerprint is known again, as when it has been forgotten. */
+    @Test
+    void aWritersNumberAloneKeepsARetryOfUnstampedPointsFromCountingTwice() {
+        for (int attempt = 0; attempt < 2; attempt++) {
+            LineProtocol.Taken taken = read("s,k=1 kw=1\n" + line(2, HISTORY, false), attempt);
+            Ack ack = send(taken, new ProducerNumber("gateway", 7).forPoints(S, taken.condition(), 42));
+            assertThat(ack.accepted()).isEqualTo(attempt == 0 ? 2 : 0);
+            desk.restartFromCheckpoints();
+        }
+    }
+
     private static String line(int meter, long stamp, boolean stampIsInAField) {
         return "s,k=" + meter + (stampIsInAField ? " ts=" + stamp + "i " + (HISTORY - 1) : " kw=1 " + stamp) + "\n";
     }
 
     private Ack send(String body) {
+        LineProtocol.Taken taken = read(body, 0);
+        return send(taken, new ProducerNumber("lines", 0, taken.condition()));
+    }
+
+    private Ack send(LineProtocol.Taken taken, ProducerNumber number) {
+        return desk.await(
+                desk.nextNode().ingest("s", RecordFormat.BINARY, taken.rows().bytes(), number));
+    }
+
+    private LineProtocol.Taken read(String body, long id) {
         LineProtocol.Delivery delivery = new LineProtocol.Delivery(
-                Bytes.of(body.getBytes(UTF_8)), Precision.MILLISECONDS, "test", new UUID(0, 0), false);
+                Bytes.of(body.getBytes(UTF_8)), Precision.MILLISECONDS, "test", new UUID(0, id), false);
         LineProtocol.Target target =
                 new LineProtocol.Target(S, desk.view(0).catalog().stream(0).schema());
-        LineProtocol.Taken taken = LineProtocol.sort(delivery, Map.of("s", target), desk.now())
+        return LineProtocol.sort(delivery, Map.of("s", target), desk.now())
                 .rows()
                 .values()
                 .iterator()
                 .next();
-        return desk.await(desk.nextNode()
-                .ingest(
-                        "s",
-                        RecordFormat.BINARY,
-                        taken.rows().bytes(),
-                        new ProducerNumber("lines", 0, taken.condition())));
     }
 }

@@ -11,8 +11,8 @@ statement
     | DROP (QUERY | ALARM) ifPresent? name CASCADE? EOF                   # dropQuery
     | PURGE (QUERY | ALARM) name EOF                                      # purgeQuery
     | DROP (STREAM | TABLE) ifPresent? name CASCADE? EOF                  # dropStream
-    | (ACKNOWLEDGE | CLEAR) ALARM name (WHERE where=condition)? EOF       # handleAlarm
-    | SHELVE ALARM name (WHERE where=condition)? hold EOF                 # handleAlarm
+    | (ACKNOWLEDGE | CLEAR) ALARM name (WHERE where=condition)? settings* EOF # handleAlarm
+    | SHELVE ALARM name (WHERE where=condition)? hold settings* EOF       # handleAlarm
     | ALTER (STREAM | TABLE) name ADD COLUMN? column (',' ADD COLUMN? column)* EOF # alterStream
     | ALTER TABLE name step=IDENTIFIER REPLACE (staged=STRING (EXPECTING count=INTEGER unit=IDENTIFIER)?)? EOF # replaceRows
     | ALTER STREAM name SET '(' setting (',' setting)* ')' EOF            # setRetention

@@ -34,6 +34,7 @@ final class ActionPlanner {
                 .toList();
         budget.startStatement();
         FromClause from = new FromClause(name, new StreamColumns(new Schema(keys, false)), budget);
+        from.scope.flavours().session().setZone(new Settings(handle.settings(), List.of(Settings.TIME_ZONE)).zone());
         for (int key = 0; key < keys.size(); key++) {
             from.scope
                     .flavours()

@@ -9,10 +9,12 @@ import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.cluster.view.TickBatch;
 import dev.millrace.engine.time.StampSummary;
+import dev.millrace.engine.time.rules.Level10;
 import dev.millrace.engine.time.rules.Level6;
 import dev.millrace.engine.time.rules.Level7;
 import dev.millrace.records.Condition;
 import dev.millrace.records.ErrorCode;
+import dev.millrace.records.Limits;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.ProducerNumber;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -95,9 +97,7 @@ public final class BatchJudge {
         for (int i = 0; i < batch.requests().size(); i++) {
             Submission.Request request = batch.requests().get(i);
             int taken = request.rowCount();
-            Sifting sifting = (isDerived || request.number() == null)
-                    ? null
-                    : conditions.sift(request.number().condition(), target, now);
+            Sifting sifting = (isDerived || request.number() == null) ? null : sift(request.number(), target, now);
             if (sifting != null) {
                 if (!sifting.refused().isEmpty()) {
                     refused.add(new Outcome.RefusedIn(i, sifting.refused()));
@@ -151,6 +151,33 @@ public final class BatchJudge {
                 continued.toLongArray());
     }
 
+    /** Null if the request has no points, or is refused for its writer's number. */
+    private @Nullable Sifting sift(ProducerNumber number, SeriesRule.Target target, SeriesRule.Moment now) {
+        Condition.SeriesPoints points = numberedPointsOf(number);
+        if (points == null) {
+            return conditions.sift(number.condition(), target, now);
+        }
+        long digest = digestFor(target.streamId(), points.bodyDigest());
+        ProducerTable.Lookup lookup = producers.lookUp(number, digest, now.time());
+        if (lookup instanceof ProducerTable.Lookup.Refusal) {
+            return null;
+        } else if (lookup instanceof ProducerTable.Lookup.Repeat) {
+            // Its lines with stamps are judged again, since the first reply may have named some that were never dealt
+            // with.
+            return conditions.sift(points, SeriesRule.Unstamped.REPEATED, target, now);
+        }
+        producers.rememberRecords(number, digest, points.rowCount(), now.time(), 0, 0);
+        long ruleBeganAt = view.rulesChangedAt(Level10.POINTS_GO_BY_THEIR_WRITERS_NUMBERS);
+        boolean mayBeOlderThanRule = view.catalog().stream(target.streamId()).createdAt() <= ruleBeganAt
+                && now.time() - ruleBeganAt <= Limits.REMEMBERED_POINTS_MS;
+        return conditions.sift(
+                points, mayBeOlderThanRule ? SeriesRule.Unstamped.UNKNOWN : SeriesRule.Unstamped.NEW, target, now);
+    }
+
+    private Condition.@Nullable SeriesPoints numberedPointsOf(ProducerNumber number) {
+        return view.follows(Level10.POINTS_GO_BY_THEIR_WRITERS_NUMBERS) ? number.numberedPoints() : null;
+    }
+
     private static Outcome outcomeOf(Outcome.Logged logged, IntList leftOut, List<Outcome.RefusedIn> refused) {
         if (leftOut.isEmpty()) {
             return logged;
@@ -194,9 +221,10 @@ public final class BatchJudge {
         if (number == null) {
             return null;
         }
-        long digest = digestFor(streamId, request.digest());
+        Condition.SeriesPoints points = numberedPointsOf(number);
+        long digest = digestFor(streamId, points == null ? request.digest() : points.bodyDigest());
         Condition condition = number.condition();
-        boolean numbered = number.goesByNumber();
+        boolean numbered = number.goesByNumber() || points != null;
         ProducerTable.Lookup lookup = numbered ? producers.lookUp(number, digest, time) : ProducerTable.NEW;
         if (condition instanceof Condition.After after) {
             if (lookup instanceof ProducerTable.Lookup.New

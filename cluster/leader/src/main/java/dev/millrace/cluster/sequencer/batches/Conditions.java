@@ -53,9 +53,9 @@ public final class Conditions {
     @Nullable
     Sifting sift(@Nullable Condition condition, SeriesRule.Target target, SeriesRule.Moment now) {
         if (condition instanceof Condition.SeriesPoints lines) {
-            return sift(lines, target, now);
+            return sift(lines, SeriesRule.Unstamped.UNKNOWN, target, now);
         } else if (condition instanceof Condition.StampedPoints stamped) {
-            return sift(stamped.points(), target, now);
+            return sift(stamped.points(), SeriesRule.Unstamped.UNKNOWN, target, now);
         } else if (condition instanceof Condition.RespeltPoints respelt) {
             return sift(respelt.points(), respelt.asWritten(), target.streamId(), now.tickIndex());
         }
@@ -65,10 +65,15 @@ public final class Conditions {
     }
 
     /** A request that had lines refused is not noted whole, so that its retry names them again. */
-    private Sifting sift(Condition.SeriesPoints request, SeriesRule.Target target, SeriesRule.Moment now) {
+    Sifting sift(
+            Condition.SeriesPoints request,
+            SeriesRule.Unstamped known,
+            SeriesRule.Target target,
+            SeriesRule.Moment now) {
         Condition.Unseen whole = request.lines().summed();
-        boolean isRepeat = isSeen(whole, target.streamId()) || wasSeen(request.asWritten(), target.streamId());
-        Sifting sifting = isRepeat ? Sifting.ofAll(request.rowCount()) : series.sift(request, target, now);
+        boolean isRepeat = known != SeriesRule.Unstamped.NEW
+                && (isSeen(whole, target.streamId()) || wasSeen(request.asWritten(), target.streamId()));
+        Sifting sifting = isRepeat ? Sifting.ofAll(request.rowCount()) : series.sift(request, known, target, now);
         if (sifting.refused().isEmpty()) {
             noteIfUnseen(whole, target.streamId());
         }

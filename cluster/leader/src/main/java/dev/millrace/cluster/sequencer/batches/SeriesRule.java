@@ -45,6 +45,16 @@ public final class SeriesRule {
     /** Each point reads several places that are far apart, so those of so many are fetched together. */
     private static final int RUN = 128;
 
+    /** What is known of a request's lines with no stamp. */
+    enum Unstamped {
+        /** Only their fingerprints, which are forgotten in time. */
+        UNKNOWN,
+        /** Its writer's number is new. */
+        NEW,
+        /** Its writer's number has been taken, with the same body. */
+        REPEATED
+    }
+
     public record Saved(
             List<RecentPoints.SavedBlock> recent,
             List<ForgottenPoints.Saved> forgotten,
@@ -151,10 +161,10 @@ public final class SeriesRule {
         this.otherLines = otherLines;
     }
 
-    Sifting sift(SeriesPoints request, Target target, Moment moment) {
+    Sifting sift(SeriesPoints request, Unstamped known, Target target, Moment moment) {
         now = moment;
         forgotten.open(target.streamId());
-        return new Lines(request, target).sift();
+        return new Lines(request, known, target).sift();
     }
 
     /** Call it once the view has the change. */
@@ -254,6 +264,7 @@ public final class SeriesRule {
     /** One request's. */
     private final class Lines {
         private final Target target;
+        private final Unstamped known;
         private final int streamId;
         private final boolean isTable;
         private final boolean checksUnstamped;
@@ -276,7 +287,8 @@ public final class SeriesRule {
         /** They are noted last, since two equal lines of one body are no retry of each other. */
         private final LongList newUnstamped = new LongArrayList();
 
-        Lines(SeriesPoints request, Target target) {
+        Lines(SeriesPoints request, Unstamped known, Target target) {
+            this.known = known;
             this.target = target;
             streamId = target.streamId();
             isTable = target.isTable();
@@ -347,13 +359,16 @@ public final class SeriesRule {
 
         private boolean take(int first, int end) {
             boolean isStamped = stamps[first] != SeriesPoints.UNSTAMPED;
+            if (!isStamped && known == Unstamped.REPEATED) {
+                return false;
+            }
             ByteBuffer earlier = isStamped ? recent.noteOf(stamps[first], pointOf(first)) : null;
             BitSet had = earlier == null || fields.length == 0 ? null : recent.fieldsOf(stamps[first], pointOf(first));
             if (earlier != null && had != null) {
                 return takeMore(first, end, earlier.getLong(0), had);
             }
             boolean isTaken = earlier != null;
-            for (int line = first; line < end && !isTaken; line++) {
+            for (int line = first; line < end && !isTaken && (isStamped || known != Unstamped.NEW); line++) {
                 isTaken = isAmongOthers(line);
             }
             Cause cause = isTaken ? Cause.TAKEN : isStamped ? doubtOfStamped(first) : doubtOfUnstamped(first, end);
