@@ -6,15 +6,19 @@
 
 **Cause.** Remembered points and numbers were charged to the `catalog` share, which lowers the room of windows. Their own limits went by the whole heap, whatever else it held.
 
-**Fix.** They are in no share. The leader's `RepeatsRoom` gives them two thirds of what all other state leaves on the fullest node, less a quarter of its windows, and has them forgotten when that shrinks.
-It uses the decisions that 0.6.0 has, so nothing in the log changes. Each kind keeps a floor of 2% of the heap, so that a greedy query cannot end all checking of repeats.
+**Fix.** They are in no share. Points keep their sixth of the heap. The leader's `RepeatsRoom` gives numbers a floor of 2%, and two thirds of what all state leaves on the fullest node, less the points and a quarter of its windows.
+It has them trimmed when that shrinks, by the decision that 0.6.0 has, so nothing in the log changes.
+
+**A wrong first fix.** At first points made way too, down to 2% of the heap, since forgetting seemed safe. A model testing that fix had alarms use 77% of their room while 150,000 meters wrote to another stream.
+Fewer points were then remembered than shared one timestamp, and 55,663 new ones were rejected under a 204. The harm had only moved from the queries to the writer.
 
 | Also considered | Against it |
 |---|---|
-| A fixed share outside the 40% | The collector has only 17%. A share of 4% would cut what a node with few queries remembers to a sixth |
 | Keep them in `catalog`, and bound them by what is left | Windows that grow later would meet a lowered room, and could be stopped before the leader had trimmed |
-| Refuse the writes | Forgetting is safe: a possible repeat is rejected or refused, and never applied twice |
+| Halve the points only while every series is still known by itself | A series is counted only once one of its points has been forgotten, so the halving itself can pass the limit. Merged series also reject meters that lag |
+| A higher floor for points | Queries would still decide whether a larger fleet's points are rejected |
+| Answer 429 where only the halving causes the doubt | A true repeat would be refused for ever, and block its sender's buffer |
 
-**Test.** `ConditionsTest.pointsAndNumbersHaveOnlyWhatWindowsLeave`. The test that found points in the `catalog` share now reads their bytes from the sequencer, with the same bounds.
+**Test.** `ConditionsTest.pointsAndNumbersTakeNoRoomFromWindowsAndOnlyNumbersMakeWay`. The test that found points in the `catalog` share now reads their bytes from the sequencer, with the same bounds.
 
-**Cost.** Beside large windows or tables, fewer points and numbers are remembered. The metrics of the `catalog` share no longer include them. State that grows is beside them until the leader has its next report.
+**Cost.** On a heap of under 1.2 GB, full points beside full state leave the collector only what the shares for work in flight do not use. Beside large windows or tables, fewer numbers are remembered. The metrics of the `catalog` share include neither.

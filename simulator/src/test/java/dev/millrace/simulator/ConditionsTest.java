@@ -92,7 +92,7 @@ class ConditionsTest {
     }
 
     @Test
-    void pointsAndNumbersHaveOnlyWhatWindowsLeave() {
+    void pointsAndNumbersTakeNoRoomFromWindowsAndOnlyNumbersMakeWay() {
         long heapBytes = 64 << 20;
         Scene small = new Scene(Shape.ofNodes(3).withHeap(heapBytes), "SELECT id FROM s WHERE id < 0");
         MemoryAccount.Share windows = small.machine(1).memory().share(MemoryUse.WINDOWS);
@@ -112,10 +112,11 @@ class ConditionsTest {
         assertThat(stateOf(small, 1).producerBytes()).isGreaterThan(FREE_PRODUCER_BYTES + heapBytes / 30);
         assertThat(windows.limitBytes()).isEqualTo(roomBytes);
 
+        long pointBytes = stateOf(small, 1).pointBytes();
         windows.take(roomBytes * 4 / 5);
         small.world.runFor(5000);
 
-        assertThat(stateOf(small, 1).pointBytes()).isLessThan(heapBytes / 20);
+        assertThat(stateOf(small, 1).pointBytes()).isEqualTo(pointBytes);
         assertThat(stateOf(small, 1).producerBytes()).isLessThan(FREE_PRODUCER_BYTES + heapBytes / 50);
         assertThat(sendTo(small, 1, 9).accepted()).isZero();
         assertThat(sendTo(small, 149_990, 150_001).accepted()).isOne();

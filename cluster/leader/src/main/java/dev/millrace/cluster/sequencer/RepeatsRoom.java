@@ -10,8 +10,10 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * Bounds what voters remember in order to know a repeat: producers' numbers, and points of line protocol. Both can be forgotten with no
- * harm to a result, and a stopped query cannot go on. So they are in no share, and have only a part of what all other state leaves on every node.
+ * Bounds what voters remember in order to know a repeat. It is in no share, so that no writer can stop a query.
+ *
+ * <p>A new point of line protocol may be rejected once too few are remembered, so their room goes by the heap alone. A producer that has lost its
+ * numbers is only refused a repeat, so beyond a floor those have what the points and all state leave on every node.
  */
 final class RepeatsRoom {
     private static final int MOST_HALVINGS = 6;
@@ -22,38 +24,31 @@ final class RepeatsRoom {
     private final MemoryAccount memory;
     private final Supplier<List<WindowsClaim>> claims;
 
-    /** Each may always have this much, which is a fiftieth of the heap and comes out of the collector's part. */
-    private final long leastBytes;
-
+    private final long leastProducerBytes;
     private final long mostProducerBytes;
     private final long mostPointBytes;
 
     RepeatsRoom(MemoryAccount memory, Supplier<List<WindowsClaim>> claims) {
         this.memory = memory;
         this.claims = claims;
-        leastBytes = memory.heapBytes() / 50;
+        leastProducerBytes = memory.heapBytes() / 50;
         mostProducerBytes = memory.heapBytes() / 10;
         mostPointBytes = memory.heapBytes() / 6;
     }
 
-    /** Producers come first. The limits on points fall only once those really pass their room, and rise again when little is left. */
     void review(SequencerState state, Consumer<Decision> decisions) {
-        long producerBytes = Math.max(0, state.producerBytes() - FREE_PRODUCER_BYTES);
         long pointBytes = state.pointBytes();
-        int halvingsNow = state.view().pointHalvings();
-        if (producerBytes <= leastBytes && pointBytes <= leastBytes && halvingsNow == 0) {
-            return;
+        long producerBytes = state.producerBytes() - FREE_PRODUCER_BYTES;
+        if (producerBytes > leastProducerBytes) {
+            long roomBytes = Math.min(mostProducerBytes, leastProducerBytes + Math.max(0, spareBytes() - pointBytes));
+            if (producerBytes > roomBytes) {
+                decisions.accept(new Decision.TrimProducers((FREE_PRODUCER_BYTES + roomBytes) / 8 * 7));
+            }
         }
-        long spareBytes = spareBytes();
-        long producersRoom = Math.min(mostProducerBytes, leastBytes + spareBytes);
-        if (producerBytes > producersRoom) {
-            decisions.accept(new Decision.TrimProducers((FREE_PRODUCER_BYTES + producersRoom) / 8 * 7));
-        }
-        spareBytes -= Math.max(0, Math.min(producerBytes, producersRoom) - leastBytes);
-        long pointsRoom = Math.min(mostPointBytes, leastBytes + spareBytes);
-        int step = pointBytes > pointsRoom ? 1 : pointBytes < pointsRoom / 4 ? -1 : 0;
-        int halvings = Math.max(0, Math.min(MOST_HALVINGS, halvingsNow + step));
-        if (halvings != halvingsNow && state.view().follows(Level8.REMEMBERED_POINTS_FIT_THE_MEMORY)) {
+        // The limits fall only once points really pass their room, and rise again when little is left.
+        int step = pointBytes > mostPointBytes ? 1 : pointBytes < mostPointBytes / 4 ? -1 : 0;
+        int halvings = Math.max(0, Math.min(MOST_HALVINGS, state.view().pointHalvings() + step));
+        if (halvings != state.view().pointHalvings() && state.view().follows(Level8.REMEMBERED_POINTS_FIT_THE_MEMORY)) {
             decisions.accept(new Decision.Make(new Change.PointsLimited(halvings)));
         }
     }
