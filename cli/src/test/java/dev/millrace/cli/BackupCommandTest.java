@@ -179,7 +179,7 @@ class BackupCommandTest {
                     .header("Content-Type", "text/plain")
                     .requestBody("beside it")
                     .execute();
-            try (ArchiveStore store = flags.forWriting("s3://vault/a", true);
+            try (ArchiveStore store = flags.forWriting("s3://vault/a");
                     ArchiveStore rival = flags.forReading("s3://vault/a")) {
                 IntStream.range(0, 1100)
                         .forEach(number -> store.put("objects/" + number, Bytes.of(new byte[1 + number])));
@@ -196,6 +196,19 @@ class BackupCommandTest {
     }
 
     @Test
+    void oneNodesCertificateEndsABackupOnlyIfItWasGivenNoOtherNode() {
+        int port = FreePorts.inARow(2);
+        succeed("cluster", "start", "--dir=" + dir.resolve("old"), "--nodes=1", "--port=" + port, "--secure");
+        String distrusted = "--url=https://127.0.0.1:" + port;
+        String to = "--to=" + dir.resolve("vault");
+
+        assertRefused(run("backup", to, distrusted), "is not trusted");
+        assertThat(run("backup", to, distrusted + ",https://" + FreePorts.address(), "--timeout=2")
+                        .code())
+                .isEqualTo(Millrace.EXIT_UNAVAILABLE);
+    }
+
+    @Test
     void aFolderThatIsInUseIsLeftAlone() throws IOException {
         String nobody = "--url=http://127.0.0.1:" + FreePorts.inARow(1);
         Path thesis =
@@ -203,7 +216,7 @@ class BackupCommandTest {
         assertRefused(run("backup", "--to=" + dir.resolve("home"), nobody), "is not empty");
         assertThat(thesis).hasContent("years of work");
         try (ArchiveStore first =
-                new StoreFlags().forWriting(dir.resolve("vault").toString(), true)) {
+                new StoreFlags().forWriting(dir.resolve("vault").toString())) {
             assertRefused(run("backup", "--to=" + first.place(), nobody), "another backup is writing");
         }
         assertThat(run("backup", "--to=" + dir.resolve("vault"), nobody, "--timeout=1")
@@ -214,14 +227,14 @@ class BackupCommandTest {
     @Test
     void nothingIsWrittenUnderTheMountPointOfAVolumeThatIsAway() throws IOException {
         Path vault = dir.resolve("vault");
-        try (ArchiveStore store = new StoreFlags().forWriting(vault.toString(), true)) {
+        try (ArchiveStore store = new StoreFlags().forFollowing(vault.toString(), true)) {
             Files.move(vault, dir.resolve("unmounted"));
             Files.createDirectory(vault);
             store.put("objects/0", Bytes.of(new byte[1]));
             assertThatThrownBy(store::flush).hasMessageContaining("is no longer there");
             assertThatThrownBy(() -> store.get("manifest")).hasMessageContaining("is no longer there");
         }
-        assertThatThrownBy(() -> new StoreFlags().forWriting(vault.toString(), false))
+        assertThatThrownBy(() -> new StoreFlags().forFollowing(vault.toString(), false))
                 .hasMessageContaining("is no longer there");
         assertThat(vault).isEmptyDirectory();
     }

@@ -11,12 +11,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Three real nodes with tokens and TLS, whose folders all go missing. */
+/** How real nodes come to found a cluster, or to join one. */
 @Timeout(300)
 class InitTest {
     @TempDir
@@ -34,6 +35,45 @@ class InitTest {
         assertThat(Duration.ofNanos(System.nanoTime() - beganNanos))
                 .as("the least that it waits")
                 .isGreaterThanOrEqualTo(Duration.ofSeconds(3));
+    }
+
+    @Test
+    void aNodeRefusesAnEmptyRack() throws InterruptedException {
+        String address = FreePorts.address().toString();
+        try (ChildJvm node = node(address, address, "--rack=")) {
+            node.assertExits(1, "--rack is empty");
+        }
+    }
+
+    /** A chart of one node grows so, since Kubernetes restarts the first pod last. */
+    @Test
+    void othersJoinALoneNodeThatAwaitedInit() throws InterruptedException {
+        int port = FreePorts.inARow(4);
+        String first = "127.0.0.1:" + port;
+        String second = "127.0.0.1:" + (port + 2);
+        try (ChildJvm lone = node(first, first, "--await-init")) {
+            succeed("init", "--url=http://" + first, "--timeout=120");
+            try (ChildJvm added = node(second, first + "," + second, "--await-init")) {
+                while (!run("status", "--url=http://" + first).out().contains(second)) {
+                    lone.assertAlive();
+                    added.assertAlive();
+                    Thread.sleep(200);
+                }
+            }
+        }
+    }
+
+    private ChildJvm node(String address, String join, String flag) {
+        Path home = dir.resolve(address.replace(':', '-'));
+        return new ChildJvm(
+                Path.of(home + ".log"),
+                List.of("-Xmx512m", "-Dmillrace.warmUpMs=0"),
+                Millrace.class.getName(),
+                "node",
+                "--data-dir=" + home,
+                "--address=" + address,
+                "--join=" + join,
+                flag);
     }
 
     @Test

@@ -57,6 +57,21 @@ class RunCommandTest {
     }
 
     @Test
+    void anExportsSinksArePassedOverAndARaiseInAPartialWindowSaysSo() throws IOException {
+        String export = """
+                CREATE STREAM s (v DOUBLE);
+                CREATE ALARM a ON TUMBLE(s, accepted_at, INTERVAL '1' HOUR) RAISE WHEN MAX(v) > 253;
+                CREATE ALARM b ON s RAISE WHEN v > 253;
+                CREATE SINK page FROM a WITH (connector = 'http', url = 'http://127.0.0.1:1/', format = 'json');
+                ALTER SINK page PAUSE""";
+        String data = write("s.csv", "accepted_at,v\n2026-07-01T10:57:00Z,260\n2026-07-01T11:01:00Z,260\n");
+
+        assertThat(succeed("run", write("q.sql", export), data, "--json").lines())
+                .hasSize(2)
+                .allMatch(line -> line.contains("\"partial\":true") == line.contains("\"query\":\"a\""));
+    }
+
+    @Test
     void anotherQueryThatNeedsEveryInstantChangesNoResult() throws IOException {
         Random random = new Random(2);
         StringBuilder rows = new StringBuilder("ts,k,v\n");

@@ -76,6 +76,10 @@ final class SinkSqlTest {
             'a-b=1'             | has the name 'a-b'
             '1a=1'              | has the name '1a'
             '__name__=1'        | has the name '__name__'
+            'a="1",b="2"'       | has quotes around the value of 'a'
+            'a=''1'''           | has quotes around the value of 'a'
+            'a=1;b=2'           | put a comma between labels
+            'a=1 b=2'           | put a comma between labels
             'a=1, a=2'          | has 'a' twice
             'alertname=x'       | from the alarm's name
             'm=x'               | from the alarm's key

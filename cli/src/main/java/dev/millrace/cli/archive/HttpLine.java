@@ -14,6 +14,8 @@ import java.net.HttpURLConnection;
 import java.net.URI;
 import java.security.cert.CertificateException;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
 
@@ -25,6 +27,7 @@ public final class HttpLine implements NodeLine {
     private final List<URI> given;
     private final String path;
     private final DirectHttp http;
+    private final Set<String> distrusted = ConcurrentHashMap.newKeySet();
 
     public HttpLine(List<URI> given, String path, Credentials credentials) throws IOException {
         this.given = given;
@@ -43,18 +46,28 @@ public final class HttpLine implements NodeLine {
             HttpURLConnection call = http.open(node.resolve(path), Math.toIntExact(timeoutMs));
             call.setRequestProperty("Content-Type", "application/octet-stream");
             Bytes reply = Bytes.of(DirectHttp.exchange(call, request));
+            distrusted.remove(address);
             if (call.getResponseCode() != HttpURLConnection.HTTP_OK) {
                 throw Refusal.of(node, call.getResponseCode(), reply).error();
             }
             return reply;
         } catch (IOException e) {
-            boolean isDistrusted = e instanceof SSLException && e.getCause() instanceof CertificateException;
-            throw new MillraceException(
-                    isDistrusted ? ErrorCode.BAD_REQUEST : ErrorCode.UNAVAILABLE,
-                    isDistrusted
-                            ? "the certificate of " + node + " is not trusted; give the cluster's ca.pem as --ca"
-                            : node + " does not answer: " + IoErrors.reason(e));
+            if (!(e instanceof SSLException && e.getCause() instanceof CertificateException)) {
+                throw new MillraceException(ErrorCode.UNAVAILABLE, node + " does not answer: " + IoErrors.reason(e));
+            }
+            distrusted.add(address);
+            String reason = "the certificate of " + node + " is not trusted: " + rootCauseOf(e).getMessage();
+            // Any other node can serve, so it is the command's mistake only if it trusts none that it was given.
+            throw distrusted.containsAll(givenAddresses())
+                    ? new MillraceException(
+                            ErrorCode.BAD_REQUEST,
+                            reason + "; renew it if it has expired, or else give the cluster's ca.pem as --ca")
+                    : new MillraceException(ErrorCode.UNAVAILABLE, reason);
         }
+    }
+
+    private static Throwable rootCauseOf(Throwable failure) {
+        return failure.getCause() == null ? failure : rootCauseOf(failure.getCause());
     }
 
     @Override

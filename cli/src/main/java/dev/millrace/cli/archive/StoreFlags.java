@@ -18,6 +18,9 @@ import picocli.CommandLine.Option;
 
 /** How a command reaches an archive. Nothing about S3 is looked up: a search for credentials or a region would call other addresses. */
 public final class StoreFlags {
+    /** About as long as all the tries of a request to S3. */
+    private static final long FOLDER_PATIENCE_MS = 120_000;
+
     private static final Pattern S3_PLACE = Pattern.compile("s3://(\\w[\\w.-]*)((?:/\\w[\\w.=-]*)*)/?");
 
     @Option(
@@ -50,11 +53,24 @@ public final class StoreFlags {
     private @Nullable Path authority;
 
     public ArchiveStore forReading(String place) {
-        return isFolder(place) ? new FolderStore(Path.of(place)) : bucketAt(place);
+        return isFolder(place)
+                ? new WatchedStore(place, FOLDER_PATIENCE_MS, () -> new FolderStore(Path.of(place)))
+                : bucketAt(place);
     }
 
-    /** A folder that is missing is made only if {@code mayBegin}. */
-    public ArchiveStore forWriting(String place, boolean mayBegin) {
+    /** For one backup, after whose failure the process ends. */
+    public ArchiveStore forWriting(String place) {
+        return isFolder(place)
+                ? new BackgroundStore(
+                        new WatchedStore(place, FOLDER_PATIENCE_MS, () -> FolderStore.forWriting(Path.of(place), true)))
+                : forFollowing(place, true);
+    }
+
+    /**
+     * For a standby. It waits for a frozen folder, since a write that it gave up on could land over a later one. A folder that is missing is made only
+     * if {@code mayBegin}.
+     */
+    public ArchiveStore forFollowing(String place, boolean mayBegin) {
         return new BackgroundStore(
                 isFolder(place) ? FolderStore.forWriting(Path.of(place), mayBegin) : bucketAt(place));
     }

@@ -173,7 +173,7 @@ public final class BackupCommand extends ClientCommand {
     }
 
     private <T> T withArchiver(HttpLine line, boolean mayBegin, Function<Archiver, T> work) {
-        try (ArchiveStore store = stores.forWriting(place, mayBegin);
+        try (ArchiveStore store = follows ? stores.forFollowing(place, mayBegin) : stores.forWriting(place);
                 Ticker ticker = new Ticker(err(), "Backing up")) {
             Archiver archiver = new Archiver(
                     store,

@@ -41,7 +41,7 @@ public final class NodeCommand implements Callable<Integer> {
             converter = AddressConverter.class,
             description =
                     "Some nodes of the cluster, spelt as in their --address. Give all nodes of a new cluster the"
-                            + " same list, start all that it names, and run 'millrace init' unless all are on loopback. Unless it names another node, this one runs alone and none can join it.")
+                            + " same list, start all that it names, and run 'millrace init' unless all are on loopback. Unless it names another node, or itself with --await-init, this one runs alone and none can join it.")
     private List<Address> join = new ArrayList<>();
 
     @Option(
@@ -83,10 +83,13 @@ public final class NodeCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws InterruptedException {
-        // A list of only itself is no use to a node that has lost its disk, so it counts as none.
-        List<Address> known = join.stream().allMatch(address::equals) ? List.of() : join;
+        // With a list of only itself, a node that had lost its disk would found a second cluster, unless it awaits init.
+        List<Address> known = !awaitsInit && join.stream().allMatch(address::equals) ? List.of() : join;
 
-        if (insecure && security != null) {
+        if (rack != null && rack.isBlank()) {
+            throw new CommandFailure("--rack is empty, which would put all such nodes in one rack; give the name of what"
+                    + " fails together, or leave --rack out");
+        } else if (insecure && security != null) {
             throw new CommandFailure("give either --security or --insecure");
         }
         NodeConfig config = new NodeConfig(dataDir, address, known, rack, flags.router(), security, insecure);

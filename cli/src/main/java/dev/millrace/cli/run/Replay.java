@@ -391,7 +391,8 @@ final class Replay {
             RegisteredQuery query = registered.get(id);
 
             boolean partial = shape.hasWindows()
-                    && (bounds.start() < query.completeFrom() || bounds.end() > completeUntil(query));
+                    ? bounds.start() < query.completeFrom() || bounds.end() > completeUntil(query)
+                    : query.isAlarm() && bounds.start() < query.completeFrom();
             results.accept(new ResultWindow(
                     shape,
                     bounds.start(),

@@ -120,9 +120,16 @@ final class Script {
             queries.remove(drop.name().key());
         } else if (statement instanceof Statement.WriteRows write) {
             writes.add(write);
-        } else if (!(statement instanceof Statement.Ownership || statement instanceof Statement.SetRetention)) {
+        } else if (!changesNoResult(statement)) {
             throw new CommandFailure("line " + statement.line() + ": this statement needs a cluster");
         }
+    }
+
+    private static boolean changesNoResult(Statement statement) {
+        return statement instanceof Statement.Ownership
+                || statement instanceof Statement.SetRetention
+                || statement instanceof Statement.CreateSink
+                || statement instanceof Statement.OrderSink;
     }
 
     private static void checkFree(boolean free, Name name, Statement statement) {

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Opens requests to one server, with a command's credentials. */
 public final class DirectHttp {
+    /** A socket takes so much at once, even if its server has frozen. */
+    private static final int PIECE_BYTES = 16 << 10;
+
     private final @Nullable String token;
     private final @Nullable SSLSocketFactory tls;
 
@@ -53,8 +56,11 @@ public final class DirectHttp {
     public static byte[] exchange(HttpURLConnection call, @Nullable Bytes body) throws IOException {
         if (body != null) {
             call.setDoOutput(true);
-            try (OutputStream out = call.getOutputStream()) {
-                out.write(body.array(), body.offset(), body.length());
+            if (body.length() <= PIECE_BYTES) {
+                write(call, body, () -> {});
+            } else {
+                call.setFixedLengthStreamingMode(body.length());
+                Watchdog.await(call.getReadTimeout(), onProgress -> write(call, body, onProgress), call::disconnect);
             }
         }
         InputStream stream = call.getResponseCode() < HttpURLConnection.HTTP_BAD_REQUEST
@@ -68,6 +74,16 @@ public final class DirectHttp {
             new DataInputStream(in).readFully(reply);
             return reply;
         }
+    }
+
+    private static Bytes write(HttpURLConnection call, Bytes body, Runnable onProgress) throws IOException {
+        try (OutputStream out = call.getOutputStream()) {
+            for (int at = 0; at < body.length(); at += PIECE_BYTES) {
+                onProgress.run();
+                out.write(body.array(), body.offset() + at, Math.min(PIECE_BYTES, body.length() - at));
+            }
+        }
+        return body;
     }
 
     private static SSLSocketFactory trusting(Path authority) throws IOException {

@@ -9,12 +9,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Reads an alarm's {@code labels = 'name=value,name=value'}. */
 final class LabelPlanner {
     static final String LABELS = "labels";
+
+    private static final Pattern IN_QUOTES = Pattern.compile("(?s)([\"']).*\\1");
+    private static final Pattern FURTHER_LABEL = Pattern.compile("[;\\s][A-Za-z_]\\w*=");
 
     private LabelPlanner() {}
 
@@ -50,6 +54,10 @@ final class LabelPlanner {
                         LABELS,
                         "cannot have " + quoted + ", which each alert has already from the alarm's "
                                 + (ofKeys.contains(name) ? "key" : "name"));
+            } else if (IN_QUOTES.matcher(parts[1].strip()).matches()) {
+                options.refuse(LABELS, "has quotes around the value of " + quoted + ", which no route would match; leave them out");
+            } else if (FURTHER_LABEL.matcher(parts[1].strip()).find()) {
+                options.refuse(LABELS, "seems to have another label in the value of " + quoted + "; put a comma between labels");
             } else if (byName.put(name, new AlarmLabel(name, parts[1].strip())) != null) {
                 options.refuse(LABELS, "has " + quoted + " twice");
             }
