@@ -56,7 +56,8 @@ public final class HttpLine implements NodeLine {
                 throw new MillraceException(ErrorCode.UNAVAILABLE, node + " does not answer: " + IoErrors.reason(e));
             }
             distrusted.add(address);
-            String reason = "the certificate of " + node + " is not trusted: " + rootCauseOf(e).getMessage();
+            String reason = "the certificate of " + node + " is not trusted: "
+                    + rootCauseOf(e).getMessage();
             // Any other node can serve, so it is the command's mistake only if it trusts none that it was given.
             throw distrusted.containsAll(givenAddresses())
                     ? new MillraceException(

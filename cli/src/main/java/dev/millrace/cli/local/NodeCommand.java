@@ -83,12 +83,14 @@ public final class NodeCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws InterruptedException {
-        // With a list of only itself, a node that had lost its disk would found a second cluster, unless it awaits init.
+        // With a list of only itself, a node that had lost its disk would found a second cluster, unless it awaits
+        // init.
         List<Address> known = !awaitsInit && join.stream().allMatch(address::equals) ? List.of() : join;
 
         if (rack != null && rack.isBlank()) {
-            throw new CommandFailure("--rack is empty, which would put all such nodes in one rack; give the name of what"
-                    + " fails together, or leave --rack out");
+            throw new CommandFailure(
+                    "--rack is empty, which would put all such nodes in one rack; give the name of what"
+                            + " fails together, or leave --rack out");
         } else if (insecure && security != null) {
             throw new CommandFailure("give either --security or --insecure");
         }

@@ -38,7 +38,8 @@ final class FrozenStoreTest {
     @Test
     void soDoesAReadOfAFolderThatDoesNotAnswerAndAllThatFollows() throws Exception {
         Path pipe = dir.resolve("manifest");
-        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
+                .isZero();
         try (ArchiveStore store = new WatchedStore(dir.toString(), 2000, () -> new FolderStore(dir))) {
             assertThatThrownBy(() -> store.get("manifest"))
                     .isInstanceOf(UncheckedIOException.class)

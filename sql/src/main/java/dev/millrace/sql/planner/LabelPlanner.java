@@ -55,9 +55,13 @@ final class LabelPlanner {
                         "cannot have " + quoted + ", which each alert has already from the alarm's "
                                 + (ofKeys.contains(name) ? "key" : "name"));
             } else if (IN_QUOTES.matcher(parts[1].strip()).matches()) {
-                options.refuse(LABELS, "has quotes around the value of " + quoted + ", which no route would match; leave them out");
+                options.refuse(
+                        LABELS,
+                        "has quotes around the value of " + quoted + ", which no route would match; leave them out");
             } else if (FURTHER_LABEL.matcher(parts[1].strip()).find()) {
-                options.refuse(LABELS, "seems to have another label in the value of " + quoted + "; put a comma between labels");
+                options.refuse(
+                        LABELS,
+                        "seems to have another label in the value of " + quoted + "; put a comma between labels");
             } else if (byName.put(name, new AlarmLabel(name, parts[1].strip())) != null) {
                 options.refuse(LABELS, "has " + quoted + " twice");
             }

@@ -1,0 +1,123 @@
+package dev.millrace.simulator.measured;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.cluster.delivery.Cursor;
+import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.records.MillraceException;
+import dev.millrace.simulator.fleet.Shape;
+import dev.millrace.testkit.KnownBug;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** An alarm gives the changes of its rule, in whatever form it is written and whatever order its readings come, or else is refused. */
+final class AlarmFormsTest {
+    private static final String SECONDS = "TUMBLE(s, accepted_at, INTERVAL '1' SECOND)";
+
+    private final Desk desk = new Desk(
+            Shape.ofNodes(1),
+            "CREATE STREAM s (ts TIMESTAMP, m INT, v INT, WATERMARK FOR ts AS accepted_at - INTERVAL '5' SECOND)");
+
+    @Test
+    @KnownBug(value = "XV2", shows = "the changes of two episodes")
+    void oneOnAQuerysCountClearsWhenItsKeyHasNoRows() {
+        desk.sql("CREATE QUERY trips AS SELECT m, COUNT(*) AS n FROM " + SECONDS + " GROUP BY window_end, m");
+        if (isTaken("CREATE ALARM a ON trips PER m RAISE WHEN n >= 1 CLEAR WHEN n = 0")) {
+            for (int burst = 0; burst < 2; burst++) {
+                send(0, 7, 1);
+                desk.world.runFor(5000);
+            }
+            assertTwoEpisodes();
+        }
+    }
+
+    @Test
+    @KnownBug(value = "XV2", shows = "the changes of two episodes")
+    void oneOnAFilteredAggregateClearsWhenNoRowPassesTheFilter() {
+        if (isTaken("CREATE ALARM a ON " + SECONDS + " PER m RAISE WHEN MIN(v) FILTER (WHERE v < 207) < 207")) {
+            sagTwice();
+            assertTwoEpisodes();
+        }
+    }
+
+    @Test
+    @KnownBug(value = "XV4", shows = "the keys that raise")
+    void aCountdownFollowsATableThatIsJoinedInItsSubquery() {
+        desk.sql("CREATE TABLE limits (m INT PRIMARY KEY, hi INT); INSERT INTO limits VALUES (1, 10), (2, 10)");
+        if (isTaken("CREATE ALARM a ON (SELECT ts, m, v, hi, LAG(v) OVER (PARTITION BY m ORDER BY ts) AS prev"
+                + " FROM s JOIN limits USING (m)) PER m RAISE WHEN v > hi AND prev > hi FOR 20 SECONDS")) {
+            desk.world.runFor(6000);
+            for (int reading = 0; reading < 2; reading++) {
+                send(0, 1, 12);
+                send(0, 2, 12);
+                desk.world.runFor(500);
+            }
+            desk.world.runFor(8000);
+            desk.sql("UPDATE limits SET hi = 20 WHERE m = 1");
+            desk.world.runFor(30_000);
+            assertThat(desk.raised("a").get(0).keys().rowCount())
+                    .as("the keys that raise")
+                    .isEqualTo(1);
+        }
+    }
+
+    @Test
+    @KnownBug(value = "XV5", shows = "the changes of two episodes")
+    void anEditUnderOneDoesNotKeepItFromClearing() {
+        String lows =
+                "CREATE OR REPLACE QUERY lows AS SELECT m, MIN(v) AS v FROM " + SECONDS + " %s GROUP BY window_end, m";
+        desk.sql(lows.formatted("") + "; CREATE ALARM a ON lows PER m RAISE WHEN v < 207");
+        isTaken(lows.formatted("WHERE v < 207"));
+        sagTwice();
+        assertTwoEpisodes();
+    }
+
+    @Test
+    @KnownBug(value = "XV6", shows = "the changes of one sag")
+    void aReadingThatIsOnTimeCountsThoughALaterOneCameFirst() {
+        desk.sql("CREATE ALARM a ON s PER m RAISE WHEN v < 207");
+        desk.world.runFor(3000);
+        send(-300, 7, 230);
+        send(-100, 7, 230);
+        send(-250, 7, 150);
+        desk.world.runFor(7000);
+        assertThat(changes()).as("the changes of one sag").containsExactly("raised", "cleared");
+    }
+
+    private void sagTwice() {
+        for (int volts : List.of(230, 190, 230, 190, 230)) {
+            desk.world.runFor(3000);
+            send(0, 7, volts);
+        }
+        desk.world.runFor(3000);
+    }
+
+    private void assertTwoEpisodes() {
+        assertThat(changes())
+                .as("the changes of two episodes")
+                .containsExactly("raised", "cleared", "raised", "cleared");
+    }
+
+    private List<String> changes() {
+        return Desk.only(ResultLine.Window.class, desk.follow(new Cursor("a", 0L))).stream()
+                .flatMap(window -> Stream.of(Desk.shown(window).split(" ", -1)))
+                .filter(List.of("raised", "cleared")::contains)
+                .toList();
+    }
+
+    private boolean isTaken(String statement) {
+        try {
+            desk.sql(statement);
+            return true;
+        } catch (CompletionException refusal) {
+            assertThat(refusal).hasCauseInstanceOf(MillraceException.class);
+            return false;
+        }
+    }
+
+    private void send(long fromNowMs, int meter, int value) {
+        desk.send(null, "{\"ts\":" + (desk.now() + fromNowMs) + ",\"m\":" + meter + ",\"v\":" + value + "}");
+    }
+}
