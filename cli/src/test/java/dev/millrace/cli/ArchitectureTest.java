@@ -83,6 +83,26 @@ class ArchitectureTest {
     }
 
     @Test
+    void theLeaderOnlyReadsTheVotersState() {
+        String[] deciders = packagesOf(List.of("cluster.placement", "cluster.progress", "cluster.control"));
+        noClasses()
+                .that()
+                .resideInAnyPackage(deciders)
+                .should()
+                .dependOnClassesThat()
+                .haveNameMatching(".*\\.(SequencerState|ProducerTable|Watermarks|Registry)")
+                .check(PRODUCT);
+        noClasses()
+                .that()
+                .resideInAnyPackage(deciders)
+                .or()
+                .haveNameMatching(".*\\.sequencer\\.(Sequencer|Followers|TableLoads|RepeatsRoom|clock\\..*)")
+                .should()
+                .accessTargetWhere(namesMatching(".*\\.(ClusterView|SequencerState)\\.(apply|restore)\\(.*"))
+                .check(PRODUCT);
+    }
+
+    @Test
     void theCoreStartsNoThreads() {
         forbidInCore("java.lang.Thread.(<init>|sleep|start)\\(.*");
         forbidInCore("java.util.Timer\\..*|java.util.concurrent.(Executors|ForkJoinPool|\\w*ThreadPoolExecutor)\\..*");

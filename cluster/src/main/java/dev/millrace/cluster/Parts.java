@@ -105,6 +105,7 @@ final class Parts {
         ticks.addListener(new StolenTime(environment.clock(), messenger, ticks));
         Starts starts = new Starts(environment, messenger, ticks.view(), ticks.startId());
         log = new Log(environment, messenger, ticks);
+        sequencer.findTicksIn(log.history()::read);
         control.judgeOwnHostBy(log.holdUps().pauses()::usualWaitMs);
         Transfers transfers = new Transfers(environment, messenger);
         tables = new TableHost(environment, ticks, log, messenger);

@@ -46,7 +46,7 @@ public final class Administration {
         sequencer.checkLevelsWith(upgrades::ifAllSpeak);
         messenger.answer(AuditRequest.class, AuditLog.Page.class, (from, request, reply) -> {
             if (messenger.address().equals(sequencer.leader())) {
-                reply.accept(sequencer.audit().page(request.from()));
+                reply.accept(sequencer.auditFrom(request.from()));
             }
         });
     }

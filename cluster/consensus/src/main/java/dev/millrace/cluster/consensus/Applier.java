@@ -1,5 +1,6 @@
 package dev.millrace.cluster.consensus;
 
+import dev.millrace.records.wire.Bytes;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.RaftState;
 import io.microraft.statemachine.StateMachine;
@@ -8,6 +9,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Passes committed entries on to the {@link ReplicatedState}. It does so on later turns of the loop, in order, because
@@ -20,13 +22,16 @@ final class Applier implements StateMachine {
     /** A replay of thousands would otherwise hold up every request on the loop. */
     private static final int MOST_IN_A_TURN = 64;
 
+    /** @param command the one that the action applies, if any */
+    private record Step(@Nullable Bytes command, Runnable action) {}
+
     private final ReplicatedState state;
     private final LoopExecutor executor;
     private final RaftStorage storage;
     private final VoteGate gate;
     private final BlockedElection blockedElection;
     private final Supplier<RaftNodeImpl> node;
-    private final Deque<Runnable> waiting = new ArrayDeque<>();
+    private final Deque<Step> waiting = new ArrayDeque<>();
     private List<Long> electors = List.of();
     private long appliedIndex;
     private int appliedTerm;
@@ -70,7 +75,7 @@ final class Applier implements StateMachine {
         executor.unswallowed(() -> gate.onCommitted((Operation) operation));
         blockedElection.onCommitted();
         int term = node.get().state().log().getLogEntry(index).getTerm();
-        inOrder(() -> {
+        inOrder(operation instanceof Operation.Command applied ? applied.bytes() : null, () -> {
             if (Elections.followsALoss(term, appliedTerm)) {
                 state.onEndLost();
             }
@@ -98,21 +103,21 @@ final class Applier implements StateMachine {
         RaftState raft = node.get().state();
         int term = raft.log().getLogEntry(index).getTerm();
         Snapshot header = new Snapshot(index, term, RaftModels.roster(raft.committedGroupMembers()));
-        inOrder(() -> storage.saveSnapshot(new LoadedSnapshot(header, state.snapshot())));
+        inOrder(null, () -> storage.saveSnapshot(new LoadedSnapshot(header, state.snapshot())));
     }
 
     @Override
     public void installSnapshot(long index, List<Object> chunks) {
         LoadedSnapshot snapshot = (LoadedSnapshot) chunks.get(0);
-        inOrder(() -> {
+        inOrder(null, () -> {
             appliedIndex = index;
             appliedTerm = snapshot.head().term();
             snapshot.install();
         });
     }
 
-    private void inOrder(Runnable step) {
-        waiting.add(step);
+    private void inOrder(@Nullable Bytes command, Runnable action) {
+        waiting.add(new Step(command, action));
         if (waiting.size() == 1) {
             executor.later(this::takeTurn);
         }
@@ -121,7 +126,11 @@ final class Applier implements StateMachine {
     /** A step stays in the queue while it runs, so that any which it adds asks for no second turn. */
     private void takeTurn() {
         for (int steps = Math.min(MOST_IN_A_TURN, waiting.size()); steps > 0; steps--) {
-            executor.execute(waiting.element());
+            Bytes command = waiting.element().command();
+            if (command != null && !state.isReadyFor(command, () -> executor.later(this::takeTurn))) {
+                return;
+            }
+            executor.execute(waiting.element().action());
             waiting.remove();
         }
         if (!waiting.isEmpty()) {

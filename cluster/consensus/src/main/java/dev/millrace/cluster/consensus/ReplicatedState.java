@@ -9,6 +9,11 @@ public interface ReplicatedState {
     /** Applies a committed command. After a restart, the commands since the last snapshot come again. */
     void apply(Bytes command);
 
+    /** Whether the next command can be applied now. If not, all later ones wait too, and it is asked again once the action has run. */
+    default boolean isReadyFor(Bytes command, Runnable askAgain) {
+        return true;
+    }
+
     /** {@link Consensus#leader} or {@link Consensus#isLeader} may have changed. */
     default void onLeaderChanged() {}
 

@@ -5,8 +5,8 @@ import dev.millrace.cluster.placement.PlacementController;
 import dev.millrace.cluster.progress.Progress;
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Messenger;
+import dev.millrace.cluster.sequencer.AgreedState;
 import dev.millrace.cluster.sequencer.Control;
-import dev.millrace.cluster.sequencer.SequencerState;
 import dev.millrace.cluster.sequencer.commands.Decision;
 import dev.millrace.cluster.ticks.Envelope;
 import dev.millrace.cluster.ticks.NodeReport;
@@ -61,8 +61,7 @@ public final class Controllers implements Control {
     private long reviewAtMs;
     private long lastReviewTime;
 
-    public Controllers(
-            Clock clock, Messenger messenger, SequencerState state, long shardBudget, boolean dealsEverything) {
+    public Controllers(Clock clock, Messenger messenger, AgreedState state, long shardBudget, boolean dealsEverything) {
         this.clock = clock;
         this.messenger = messenger;
         view = state.view();

@@ -41,7 +41,7 @@ public final class DefinitionTexts {
         new Reading(subjects, then, otherwise).proceed();
     }
 
-    private static Texts page(SequencerState state, List<Inquiry.Subject> subjects) {
+    private static Texts page(AgreedState state, List<Inquiry.Subject> subjects) {
         List<String> texts = new ArrayList<>();
         for (int chars = 0; texts.size() < subjects.size() && chars < PAGE_CHARS; ) {
             String text = state.textOf(subjects.get(texts.size()));

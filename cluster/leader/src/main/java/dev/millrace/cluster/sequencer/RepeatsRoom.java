@@ -18,11 +18,13 @@ import java.util.function.Supplier;
 final class RepeatsRoom {
     private static final int MOST_HALVINGS = 6;
 
-    /** So much is among a node's fixed costs. */
-    private static final long FREE_PRODUCER_BYTES = 4 << 20;
+    private static final long MOST_FREE_PRODUCER_BYTES = 4 << 20;
 
     private final MemoryAccount memory;
     private final Supplier<List<WindowsClaim>> claims;
+
+    /** So much is among a node's fixed costs. */
+    private final long freeProducerBytes;
 
     private final long leastProducerBytes;
     private final long mostProducerBytes;
@@ -31,18 +33,19 @@ final class RepeatsRoom {
     RepeatsRoom(MemoryAccount memory, Supplier<List<WindowsClaim>> claims) {
         this.memory = memory;
         this.claims = claims;
+        freeProducerBytes = Math.min(MOST_FREE_PRODUCER_BYTES, memory.heapBytes() / 16);
         leastProducerBytes = memory.heapBytes() / 50;
         mostProducerBytes = memory.heapBytes() / 10;
         mostPointBytes = memory.heapBytes() / 6;
     }
 
-    void review(SequencerState state, Consumer<Decision> decisions) {
+    void review(AgreedState state, Consumer<Decision> decisions) {
         long pointBytes = state.pointBytes();
-        long producerBytes = state.producerBytes() - FREE_PRODUCER_BYTES;
+        long producerBytes = state.producerBytes() - freeProducerBytes;
         if (producerBytes > leastProducerBytes) {
             long roomBytes = Math.min(mostProducerBytes, leastProducerBytes + Math.max(0, spareBytes() - pointBytes));
             if (producerBytes > roomBytes) {
-                decisions.accept(new Decision.TrimProducers((FREE_PRODUCER_BYTES + roomBytes) / 8 * 7));
+                decisions.accept(new Decision.TrimProducers((freeProducerBytes + roomBytes) / 8 * 7));
             }
         }
         // The limits fall only once points really pass their room, and rise again when little is left.

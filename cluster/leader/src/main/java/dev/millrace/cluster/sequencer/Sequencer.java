@@ -64,7 +64,10 @@ public final class Sequencer implements Root {
     }
 
     private final Environment environment;
-    private final SequencerState state;
+    private final AgreedState state;
+    /** The same, for {@link Replicated} and snapshots alone. */
+    private final SequencerState writable;
+
     private final Control control;
     private final LearningCost learning;
     private final Headway headway;
@@ -73,6 +76,7 @@ public final class Sequencer implements Root {
     private BiConsumer<Integer, Runnable> ifAllSpeak = (level, then) -> then.run();
     private final Cadence cadence;
     private final Followers followers;
+    private final RecordedTicks recorded;
     private final StepWitness stepWitness;
     private final TableLoads tableLoads;
     private final RepeatsRoom repeatsRoom;
@@ -102,9 +106,11 @@ public final class Sequencer implements Root {
         this.environment = environment;
         this.control = control;
         this.state = state;
+        writable = state;
         agreedClock = new AgreedClock(environment.clock(), environment.address());
         timekeeper = new Timekeeper(environment.clock());
         cadence = new Cadence(state.view()::tickPeriodMs);
+        recorded = new RecordedTicks(environment.loop());
         followers = new Followers(state::isPast);
         stepWitness = new StepWitness(state.view());
         textsAndReplies = environment.memory().share(MemoryUse.CATALOG).newHolding();
@@ -134,6 +140,11 @@ public final class Sequencer implements Root {
         tableBytes = loggedBytes;
     }
 
+    /** Tells it where to find the ticks that were made before this start. */
+    public void findTicksIn(BiConsumer<Long, Consumer<List<Tick>>> history) {
+        recorded.readFrom(history);
+    }
+
     /** Tells it how to go on with a step only if every member now speaks a level. */
     public void checkLevelsWith(BiConsumer<Integer, Runnable> check) {
         ifAllSpeak = check;
@@ -155,10 +166,10 @@ public final class Sequencer implements Root {
 
     /** The state as of that tick. */
     public ReplicatedState.Image capture() {
-        return new Captured(state.snapshot());
+        return new Captured(writable.snapshot());
     }
 
-    SequencerState state() {
+    AgreedState state() {
         return state;
     }
 
@@ -182,8 +193,8 @@ public final class Sequencer implements Root {
     }
 
     /** Of use on a voter only. */
-    public AuditLog audit() {
-        return state.audit();
+    public AuditLog.Page auditFrom(long from) {
+        return state.auditFrom(from);
     }
 
     /** The view hears late of a change of voters, so this asks Raft. */
@@ -386,9 +397,17 @@ public final class Sequencer implements Root {
 
     private final class Replicated implements ReplicatedState {
         private final TickLink tickLink;
+        private final long startedAt = environment.clock().wallMs();
 
         Replicated(TickLink tickLink) {
             this.tickLink = tickLink;
+        }
+
+        @Override
+        public boolean isReadyFor(Bytes command, Runnable askAgain) {
+            return !writable.mayDifferFromLeader(command)
+                    || Proposal.CODEC.decode(command).time() >= startedAt
+                    || recorded.isSettled(state.view().tickIndex() + 1, askAgain);
         }
 
         @Override
@@ -401,9 +420,9 @@ public final class Sequencer implements Root {
                     tickLink.confirm(leaders.tickIndex(), leaders.checksum());
                 }
             }
-            Tick tick = state.apply(proposal);
+            Tick tick = writable.apply(proposal, recorded.get(state.view().tickIndex() + 1));
             charge();
-            observer.onApplied(command, tick, state);
+            observer.onApplied(command, tick, writable);
             commandListener.accept(command);
             unapplied.headMap(tick.time(), true).clear();
             if (consensus != null && !consensus.isLeader()) {
@@ -424,7 +443,7 @@ public final class Sequencer implements Root {
 
         @Override
         public void onEndLost() {
-            state.onEndLost();
+            writable.onEndLost();
         }
 
         @Override
@@ -464,7 +483,7 @@ public final class Sequencer implements Root {
 
         @Override
         public void install() {
-            state.restore(saved);
+            writable.restore(saved);
             charge();
         }
     }

@@ -28,6 +28,7 @@ import dev.millrace.cluster.sequencer.watermarks.SourceWait;
 import dev.millrace.cluster.sequencer.watermarks.StatedSources;
 import dev.millrace.cluster.sequencer.watermarks.Watermarks;
 import dev.millrace.cluster.ticks.Envelope;
+import dev.millrace.cluster.view.BatchId;
 import dev.millrace.cluster.view.Caller;
 import dev.millrace.cluster.view.Cases;
 import dev.millrace.cluster.view.Chain;
@@ -42,6 +43,7 @@ import dev.millrace.cluster.view.Tick;
 import dev.millrace.cluster.view.TickBatch;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.time.Gap;
+import dev.millrace.engine.time.rules.Level10;
 import dev.millrace.engine.time.rules.Level7;
 import dev.millrace.engine.time.rules.Level8;
 import dev.millrace.engine.time.rules.Level9;
@@ -59,10 +61,11 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The voters' replicated state. It turns each proposal into a tick, and is a pure function of the proposals. */
-public final class SequencerState {
+public final class SequencerState implements AgreedState {
     record Saved(
             ClusterView.Snapshot view,
             Origins.Saved origins,
@@ -110,50 +113,58 @@ public final class SequencerState {
 
     private boolean hasLostEnd;
 
+    @Override
     public ClusterView view() {
         return view;
     }
 
+    @Override
     public ProducerProgress producerProgress() {
         return new ProducerProgress(producers, registry.watermarks());
     }
 
-    AuditLog audit() {
-        return audit;
+    @Override
+    public AuditLog.Page auditFrom(long from) {
+        return audit.page(from);
     }
 
-    String textOf(Inquiry.Subject subject) {
+    @Override
+    public String textOf(Inquiry.Subject subject) {
         return registry.textOf(subject);
     }
 
-    /** What only voters keep of definitions and their replies. */
-    long ownBytes() {
+    @Override
+    public long ownBytes() {
         return registry.textBytes() + producers.longReplies().bytes();
     }
 
-    /** See {@link dev.millrace.cluster.sequencer.watermarks.Watermarks#reachOfData}. */
+    @Override
     public long reachOfData(int streamId) {
         return registry.watermarks().reachOfData(streamId);
     }
 
+    @Override
     public @Nullable SourceWait sourceWaitOf(int streamId) {
         return registry.watermarks().sourceWaitOf(streamId);
     }
 
-    List<String> awaitedSources() {
+    @Override
+    public List<String> awaitedSources() {
         return registry.watermarks().problems(producerProgress()::idOf);
     }
 
+    @Override
     public long pointBytes() {
         return conditions.pointBytes();
     }
 
+    @Override
     public long producerBytes() {
         return producers.bytes();
     }
 
-    /** Whether a long request is being checked or applied. */
-    boolean hasLongRequest() {
+    @Override
+    public boolean hasLongRequest() {
         return statements.hasLongRequest();
     }
 
@@ -161,18 +172,18 @@ public final class SequencerState {
         return statements.requestUnderWay();
     }
 
-    /** Whether it must wait for a long request. */
-    boolean holdsUp(Submission submission) {
+    @Override
+    public boolean holdsUp(Submission submission) {
         return statements.holdUp(submission);
     }
 
-    /** For the leader, once a tick. Checks more of the long request that awaits it, and gives the verdict once there is one. */
-    Optional<Decision> vet(LongSupplier catalogBytes) {
+    @Override
+    public Optional<Decision> vet(LongSupplier catalogBytes) {
         return statements.vet(catalogBytes);
     }
 
-    /** Whether ticks may have been lost since the last. Whoever proposes the next must say so. */
-    boolean hasLostEnd() {
+    @Override
+    public boolean hasLostEnd() {
         return hasLostEnd;
     }
 
@@ -180,23 +191,34 @@ public final class SequencerState {
         hasLostEnd = true;
     }
 
-    boolean isPast(String producerId, long sequence) {
+    @Override
+    public boolean isPast(String producerId, long sequence) {
         return producers.isPast(producerId, sequence);
     }
 
-    boolean isNew(Envelope envelope) {
+    @Override
+    public boolean isNew(Envelope envelope) {
         return origins.isNew(envelope);
     }
 
-    @Nullable
-    Tick unarchived(long index) {
+    @Override
+    public @Nullable Tick unarchived(long index) {
         return keeper.unarchived(index);
     }
 
     /** What a voter would have that started from a snapshot taken now. It must make the same ticks as this one. */
     public SequencerState restoredCopy() {
+        return decode(encoded());
+    }
+
+    /** Every voter has the same bytes after the same tick. */
+    public Bytes encoded() {
+        return Saved.CODEC.encode(snapshot());
+    }
+
+    public static SequencerState decode(Bytes encoded) {
         SequencerState copy = new SequencerState();
-        copy.restore(Saved.CODEC.decode(Saved.CODEC.encode(snapshot())));
+        copy.restore(Saved.CODEC.decode(encoded));
         return copy;
     }
 
@@ -205,8 +227,29 @@ public final class SequencerState {
         return apply(Proposal.CODEC.decode(command));
     }
 
+    /** Whether a leader of release 0.6.0 may have made another tick of the command than this would. See {@link RecordedTicks}. */
+    boolean mayDifferFromLeader(Bytes command) {
+        return producers.hasTrimmed()
+                && !view.follows(Level10.READING_SPARES_NO_PRODUCER)
+                && Proposal.CODEC.decode(command).envelopes().stream()
+                        .flatMap(envelope ->
+                                ifStillSynced(envelope.submission()) instanceof Submission.DurableBatch batch
+                                        ? batch.requests().stream()
+                                        : Stream.empty())
+                        .anyMatch(request -> request.number() != null && producers.dependsOnTrim(request.number()));
+    }
+
     Tick apply(Proposal proposal) {
+        return apply(proposal, null);
+    }
+
+    /** @param recorded the leader's own tick of this index, if it {@linkplain #mayDifferFromLeader may differ} */
+    Tick apply(Proposal proposal, @Nullable Tick recorded) {
         long time = Math.max(proposal.time(), view.time() + 1);
+        Map<BatchId, TickBatch> recordedBatches = new HashMap<>();
+        if (recorded != null && recorded.time() == time) {
+            recorded.batches().forEach(batch -> recordedBatches.put(batch.id(), batch));
+        }
         changes = new ArrayList<>();
         hasLostEnd = false;
         statements.beginTick(proposal.decisions());
@@ -243,7 +286,7 @@ public final class SequencerState {
                     receipts.add(receipt(envelope, noRoom));
                     continue;
                 }
-                BatchJudge.Verdict verdict = judge.log(batch, time, firstOffset);
+                BatchJudge.Verdict verdict = judge.log(batch, time, firstOffset, recordedBatches.get(batch.id()));
                 batches.add(verdict.batch());
                 rejections.note(verdict, time);
                 registry.watermarks().noteProducers(batch, envelope.submission(), verdict.batch(), time);

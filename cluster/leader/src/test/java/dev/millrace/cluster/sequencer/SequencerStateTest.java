@@ -78,6 +78,32 @@ class SequencerStateTest {
                         SequencerState.Saved.CODEC.encode(state.snapshot()).toArray());
     }
 
+    /** The leader's state stands for one of release 0.6.0, which had spared the producer that the log trims, or the reverse. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aReplayJudgesASkippedNumberAsTheLeaderDid(boolean leaderSpared) {
+        submit(batch(Long.MAX_VALUE, 1));
+        SequencerState spared = state.restoredCopy();
+        long time = state.view().time() + 20;
+        spared.apply(new Proposal(time, List.of(), List.of()));
+        decide(new Decision.TrimProducers(0));
+        SequencerState leader = leaderSpared ? spared : state;
+        SequencerState replay = leaderSpared ? state : spared;
+        Proposal skipped = proposal(envelope(batch(Long.MAX_VALUE, 0, 2)));
+        assertThat(state.mayDifferFromLeader(Proposal.CODEC.encode(skipped))).isTrue();
+
+        Tick recorded = leader.apply(skipped);
+        Tick again = replay.apply(skipped, recorded);
+
+        assertThat(recorded.batches().get(0).rowCount()).isEqualTo(leaderSpared ? 20 : 10);
+        assertThat(again.withoutReceipts()).usingRecursiveComparison().isEqualTo(recorded.withoutReceipts());
+        if (leaderSpared) {
+            decide(new Decision.TrimProducers(0));
+            Tick repeats = state.apply(proposal(envelope(batch(Long.MAX_VALUE, 0, 1, 2))));
+            assertThat(repeats.batches().get(0).rowCount()).isZero();
+        }
+    }
+
     @Test
     void aRequestIsAppliedWholeOrNotAtAll() {
         assertRefused(define(query("q", "one"), drop("absent")), ErrorCode.UNKNOWN_QUERY);

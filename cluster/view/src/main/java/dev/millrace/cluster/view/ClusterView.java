@@ -4,6 +4,7 @@ import dev.millrace.engine.Lane;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.RuleChange;
 import dev.millrace.engine.time.rules.Level5;
+import dev.millrace.engine.time.rules.Level7;
 import dev.millrace.engine.time.rules.Level8;
 import dev.millrace.engine.time.rules.Level9;
 import dev.millrace.engine.time.rules.NewRule;
@@ -55,7 +56,7 @@ public final class ClusterView {
     private final EarlierReducers earlierReducers = new EarlierReducers();
     private final Backdated backdated = new Backdated(this);
     private final Sinks sinks = new Sinks(this);
-    private final Owners owners = new Owners();
+    private final Owners owners = new Owners(() -> follows(Level7.OWNERS_ARE_IN_THE_VIEW));
     private final Retentions retentions = new Retentions(this);
     private final ResultRetentions resultRetentions = new ResultRetentions(this);
     private final Backfills backfills = new Backfills(this);

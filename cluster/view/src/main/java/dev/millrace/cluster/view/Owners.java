@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,9 +24,16 @@ public final class Owners implements ViewPart {
     private final Map<String, String> teamsByUser = new TreeMap<>();
     private final Map<String, Integer> limits = new TreeMap<>();
 
+    private final BooleanSupplier areLogged;
+
+    /** @param areLogged whether ticks tell of owners yet. The tick that first does so lists them in the order that they had until then */
+    Owners(BooleanSupplier areLogged) {
+        this.areLogged = areLogged;
+    }
+
     /** For another thread to read. */
     public Owners copy() {
-        Owners copy = new Owners();
+        Owners copy = new Owners(() -> true);
         copy.byQueryKey.putAll(byQueryKey);
         copy.counts.putAll(counts);
         copy.teamsByUser.putAll(teamsByUser);
@@ -80,6 +88,11 @@ public final class Owners implements ViewPart {
     }
 
     private void put(String queryKey, @Nullable Owner owner) {
+        if (areLogged.getAsBoolean()) {
+            // A snapshot groups the keys by owner, so the place that one had under another owner would be lost in a
+            // restore.
+            count(byQueryKey.remove(queryKey), -1);
+        }
         count(owner == null ? byQueryKey.remove(queryKey) : byQueryKey.put(queryKey, owner), -1);
         count(owner, 1);
     }

@@ -38,6 +38,15 @@ public record TickBatch(
                         id, streamId, holders, firstOffset, rowCount, skipped, laneMask | bitOf(lane), watermark);
     }
 
+    public boolean skips(int row) {
+        for (int pair = 0; pair < skipped.length; pair += 2) {
+            if (skipped[pair] <= row && row < skipped[pair + 1]) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     public boolean concerns(Lane lane) {
         return (laneMask & bitOf(lane)) != 0;
     }

@@ -33,6 +33,13 @@ public final class BatchJudge {
      */
     public record Verdict(TickBatch batch, Outcome outcome, long[] continued) {}
 
+    /** What the leader is known to have made of a request. */
+    private enum Ruling {
+        NONE,
+        TAKEN,
+        LEFT_OUT
+    }
+
     private final ClusterView view;
     private final Registry registry;
     private final ProducerTable producers;
@@ -82,7 +89,8 @@ public final class BatchJudge {
         return null;
     }
 
-    public Verdict log(Submission.DurableBatch batch, long time, long firstOffset) {
+    /** {@code recorded} is the batch as a leader of release 0.6.0 logged it, if that may have trimmed other producers than this voter. */
+    public Verdict log(Submission.DurableBatch batch, long time, long firstOffset, @Nullable TickBatch recorded) {
         List<Outcome.LeftOut> exceptions = new ArrayList<>();
         IntArrayList skipped = new IntArrayList();
         IntArrayList repeats = new IntArrayList();
@@ -113,7 +121,14 @@ public final class BatchJudge {
                     repeats.addAll(range);
                 }
             } else {
-                Outcome.LeftOut exception = check(request, i, batch.streamId(), time, firstOffset + counted, watermark);
+                Outcome.LeftOut exception = check(
+                        request,
+                        i,
+                        batch.streamId(),
+                        time,
+                        firstOffset + counted,
+                        watermark,
+                        rulingOn(request, row, recorded));
                 if (exception != null) {
                     exceptions.add(exception);
                     taken = 0;
@@ -211,8 +226,24 @@ public final class BatchJudge {
         return new Outcome.LeftOut(index, Outcome.FirstReply.of(repeat.records()), repeat.watermark(), null);
     }
 
+    private Ruling rulingOn(Submission.Request request, int firstRow, @Nullable TickBatch recorded) {
+        if (recorded == null
+                || request.rowCount() == 0
+                || request.number() == null
+                || !producers.dependsOnTrim(request.number())) {
+            return Ruling.NONE;
+        }
+        return recorded.skips(firstRow) ? Ruling.LEFT_OUT : Ruling.TAKEN;
+    }
+
     private Outcome.@Nullable LeftOut check(
-            Submission.Request request, int index, int streamId, long time, long offset, long watermark) {
+            Submission.Request request,
+            int index,
+            int streamId,
+            long time,
+            long offset,
+            long watermark,
+            Ruling ruling) {
         ProducerNumber number = request.number();
         if (view.derived().get(streamId) != null || (number != null && number.piece() != null)) {
             Outcome.Refused refusal = derived.judge(streamId, number);
@@ -226,8 +257,14 @@ public final class BatchJudge {
         Condition condition = number.condition();
         boolean numbered = number.goesByNumber() || points != null;
         ProducerTable.Lookup lookup = numbered ? producers.lookUp(number, digest, time) : ProducerTable.NEW;
+        if (ruling == Ruling.TAKEN) {
+            lookup = ProducerTable.NEW;
+        } else if (ruling == Ruling.LEFT_OUT && lookup instanceof ProducerTable.Lookup.New) {
+            lookup = ProducerTable.tooOld(number);
+        }
         if (condition instanceof Condition.After after) {
-            if (lookup instanceof ProducerTable.Lookup.New
+            if (ruling == Ruling.NONE
+                    && lookup instanceof ProducerTable.Lookup.New
                     && !producers.isPast(number.producerId(), after.sequence())) {
                 MillraceException early = number.outOfOrder();
                 return new Outcome.LeftOut(index, null, 0, new Outcome.Refused(early.code(), early.getMessage()));

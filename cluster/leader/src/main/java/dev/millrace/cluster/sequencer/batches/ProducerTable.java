@@ -109,6 +109,11 @@ public final class ProducerTable {
             return ABSENT;
         }
 
+        boolean mayHaveSkipped(long sequence) {
+            return find(sequence) == ABSENT
+                    && (sequence <= forgottenThrough || (entries.length > 0 && sequence < highest()));
+        }
+
         /** Only if it has entries. */
         long highest() {
             return entries[before(first) + SEQUENCE];
@@ -164,6 +169,7 @@ public final class ProducerTable {
     private final IdleProducers idle = new IdleProducers();
     private final LongReplies longReplies = new LongReplies();
     private long bytes;
+    private boolean hasTrimmed;
 
     /** For its numbers and their short replies. */
     public long bytes() {
@@ -176,12 +182,26 @@ public final class ProducerTable {
             Producer producer = idlest.next();
             if (producer.entries.length > 0) {
                 release(producer);
-                producer.forgottenThrough = producer.highest();
+                producer.forgottenThrough = Math.max(producer.forgottenThrough, producer.highest());
+                hasTrimmed = true;
                 producer.first = 0;
                 producer.entries = new long[0];
                 producer.sqlReplies = List.of();
             }
         }
+    }
+
+    public boolean hasTrimmed() {
+        return hasTrimmed;
+    }
+
+    /** Whether the request, or the one that it follows, has a number that would be judged otherwise had its producer been trimmed or spared. */
+    public boolean dependsOnTrim(ProducerNumber number) {
+        Producer producer = producers.get(number.producerId());
+        return producer != null
+                && number.goesByNumber()
+                && (producer.mayHaveSkipped(number.sequence())
+                        || number.after().stream().anyMatch(producer::mayHaveSkipped));
     }
 
     public LongReplies longReplies() {
@@ -205,12 +225,7 @@ public final class ProducerTable {
         long[] entries = producer.entries;
         int at = producer.find(number.sequence());
         if (at == ABSENT) {
-            return number.sequence() > producer.forgottenThrough
-                    ? NEW
-                    : refusal(
-                            ErrorCode.SEQUENCE_TOO_OLD,
-                            number,
-                            "is too old to check; only the " + Limits.REMEMBERED_SEQUENCES + " highest are remembered");
+            return number.sequence() > producer.forgottenThrough ? NEW : tooOld(number);
         }
         if (entries[at + ACCEPTED] <= REFUSED) {
             return (entries[at + ACCEPTED] == REFUSED && entries[at + DIGEST] != digest)
@@ -357,6 +372,7 @@ public final class ProducerTable {
         countsByUser.clear();
         bytes = 0;
         idle.restore(all).forEach(this::admit);
+        hasTrimmed = all.stream().anyMatch(saved -> saved.entries().length == 0 && saved.forgottenThrough() >= 0);
     }
 
     private void removeIdle(long time, RunningTime running, Consumer<Saved> onRemoved) {
@@ -471,7 +487,8 @@ public final class ProducerTable {
             producer.overwrite(at, entry);
             return;
         }
-        producer.forgottenThrough = Math.min(entry[SEQUENCE], producer.entries[producer.first + SEQUENCE]);
+        producer.forgottenThrough = Math.max(
+                producer.forgottenThrough, Math.min(entry[SEQUENCE], producer.entries[producer.first + SEQUENCE]));
         if (!producer.sqlReplies.isEmpty()) {
             producer.sqlReplies.stream()
                     .filter(sql -> sql.sequence() <= producer.forgottenThrough)
@@ -507,6 +524,13 @@ public final class ProducerTable {
             at -= WIDTH;
         }
         return at;
+    }
+
+    static Lookup tooOld(ProducerNumber number) {
+        return refusal(
+                ErrorCode.SEQUENCE_TOO_OLD,
+                number,
+                "is too old to check; only the " + Limits.REMEMBERED_SEQUENCES + " highest are remembered");
     }
 
     private static Lookup refusal(ErrorCode code, ProducerNumber number, String cause) {
