@@ -146,6 +146,7 @@ final class Parts {
                         collector,
                         ticks::leader,
                         ownBatches::delayMs),
+                folds.failedStarts(),
                 options.shardBudget());
         alarms = new RaisedAlarms(environment, messenger, ticks, delivery);
         derivers = new Derivers(environment, ticks, delivery, alarms::readForCluster, entrance, tables);

@@ -66,6 +66,9 @@ public interface MegaGraph {
     /** All the work that it has counted, in about nanoseconds. */
     long work();
 
+    /** Of all the plans that it has been given. */
+    long learntBytes();
+
     /** What it keeps from earlier partials, to start the next ones with. */
     long retainedBytes();
 

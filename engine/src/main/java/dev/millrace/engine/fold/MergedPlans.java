@@ -79,6 +79,7 @@ public final class MergedPlans implements MegaGraph {
     /** The scratch space holds its text, or did until it ended. */
     private long lastBatchBytes;
 
+    private long learntBytes;
     private @Nullable Slicer slicer;
     private boolean slicerIsStale;
 
@@ -94,6 +95,7 @@ public final class MergedPlans implements MegaGraph {
 
     @Override
     public void add(RegisteredQuery query) {
+        learntBytes += query.encodedPlan().length;
         QueryPlan plan = query.plan();
         FoldShape shape = FoldShape.inGraph(plan);
         FoldIdentity identity = new FoldIdentity(query, plan, shape);
@@ -229,6 +231,11 @@ public final class MergedPlans implements MegaGraph {
     @Override
     public long work() {
         return work.effort.work();
+    }
+
+    @Override
+    public long learntBytes() {
+        return learntBytes;
     }
 
     @Override

@@ -27,6 +27,8 @@ record CostTable(double slowdown) implements CpuCosts {
             case DEALT_BYTE -> 8.5;
             case CLOSED_BYTE -> 1;
             case CHECKPOINT_BYTE -> 3;
+            // The storm is measured once its queries have been learnt.
+            case PLAN_BYTE -> 0;
         };
     }
 

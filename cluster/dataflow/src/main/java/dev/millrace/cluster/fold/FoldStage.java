@@ -57,6 +57,7 @@ public final class FoldStage {
     private final ForkFolds forks;
     private final WorkerDemand demand;
     private final Practice practice;
+    private final FailedStarts failedStarts;
 
     /** Of those that may take the node's own batches. One more may follow them, for shadows alone. */
     private final int workerCount;
@@ -87,6 +88,7 @@ public final class FoldStage {
                 Math.min(
                         Math.min(MOST_WORKERS, environment.cpuCount()),
                         Budget.foundingWorkersIn(environment.memory())));
+        failedStarts = new FailedStarts(environment, ticks);
         practice = new Practice(workerCount);
         tables.onProgress(() -> {
             if (line.queue.awaitsTables()) {
@@ -97,6 +99,11 @@ public final class FoldStage {
 
     /** Folds batches of one tick into the partials that go to the shards. {@code done} always runs, and waits for no fork. */
     public void fold(List<LoadedBatch> batches, Runnable done) {
+        if (failedStarts.rulesOut(batches)) {
+            // The shards will ask for them again.
+            done.run();
+            return;
+        }
         demand.onOffered(FoldJob.workOf(batches));
         MemoryAccount.Share memory = environment.memory().share(MemoryUse.FOLDS);
         long bytes = FoldJob.bytesOf(batches);
@@ -110,7 +117,9 @@ public final class FoldStage {
 
     /** Folds other nodes' batches of one tick as their shadow, if it has a worker and the CPU to spare. Returns the rows that it will. */
     public long shadow(List<LoadedBatch> batches) {
-        return neededWorkers() < workers.size() ? shadows.offer(batches, workers.get(workers.size() - 1)) : 0;
+        return neededWorkers() < workers.size() && !failedStarts.rulesOut(batches)
+                ? shadows.offer(batches, workers.get(workers.size() - 1))
+                : 0;
     }
 
     /**
@@ -126,11 +135,14 @@ public final class FoldStage {
             Consumer<LanePartial> output,
             Runnable done) {
         Scope lane = Scope.FOUNDING.in(TickBatch.bitOf(shard.lane()));
-        if (shard.isForked()) {
+        if (!failedStarts.mayLearn()) {
+            done.run();
+        } else if (shard.isForked()) {
             forks.foldAgain(shard, batches, output, done);
-        } else if (batches.stream()
-                .anyMatch(batch -> budget.isUnavoidable(batch.ref().acceptedAt())
-                        || tables.isStuckFor(batch.ref(), lane::serves))) {
+        } else if (failedStarts.rulesOut(batches)
+                || batches.stream()
+                        .anyMatch(batch -> budget.isUnavoidable(batch.ref().acceptedAt())
+                                || tables.isStuckFor(batch.ref(), lane::serves))) {
             forks.foldApart(
                     partitions.stream()
                             .map(each -> new ShardId(shard.lane(), each))
@@ -159,6 +171,10 @@ public final class FoldStage {
         return shard.isForked() ? forks.servedAs(shard) : shard;
     }
 
+    public FailedStarts failedStarts() {
+        return failedStarts;
+    }
+
     /** Whether there is memory for more work for forks. */
     public boolean hasRoomForForks() {
         return forks.hasRoom();
@@ -167,8 +183,8 @@ public final class FoldStage {
     /** A graph takes a while to build, so they are all kept up before any batch comes. */
     private void prepare() {
         int wanted = workerCount == 1 && mayBeShadow() ? 2 : workerCount;
-        if (workers.size() < wanted) {
-            Consumer<MegaGraph> standingQueries = FoundingQueries.in(view);
+        if (workers.size() < wanted && failedStarts.mayLearn()) {
+            Consumer<MegaGraph> standingQueries = FoundingQueries.in(view, failedStarts::passesOver);
             LongSupplier cpuNanos = environment.clock()::threadCpuNanos;
             practice.onChanges(workers.isEmpty() ? view.catalog().queries().size() : 0);
             while (workers.size() < wanted) {
@@ -230,6 +246,7 @@ public final class FoldStage {
             practice.onChanges(changes.size());
         }
         catchUp(tick.batches().isEmpty());
+        failedStarts.onTick(workers.isEmpty() ? null : workers.get(0));
         prepare();
         forks.learn(tick);
         // By the next turn the tick's own batches have been offered, and can join the partials that it closes.

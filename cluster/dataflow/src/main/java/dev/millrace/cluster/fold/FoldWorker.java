@@ -168,8 +168,7 @@ final class FoldWorker {
 
     private void apply(List<Consumer<MegaGraph>> changes) {
         if (!changes.isEmpty()) {
-            queue.post(
-                    () -> learning.time(changes.size(), () -> changes.forEach(change -> change.accept(bench.graph))));
+            queue.post(() -> learning.time(changes.size(), () -> changes.forEach(bench::learn)));
         }
     }
 

@@ -13,18 +13,22 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 
 /** What the founding shards' graphs must be told. It is worked out on the loop, and applied on each worker's queue. */
 final class FoundingQueries {
     private FoundingQueries() {}
 
-    /** For a new graph. */
-    static Consumer<MegaGraph> in(ClusterView view) {
+    /** For a new graph. It need not learn what it would forget at once, and must not learn the queries that are passed over. */
+    static Consumer<MegaGraph> in(ClusterView view, LongPredicate isPassedOver) {
         List<RegisteredQuery> added = new ArrayList<>();
         Map<Long, Long> ends = new LinkedHashMap<>();
         Map<Long, Long> handovers = new LinkedHashMap<>();
         for (QueryInfo query : view.catalog().queries()) {
-            if (!query.shard().isForked()) {
+            if (!query.shard().isForked()
+                    && view.shardMap().foldsUntil(query.shard(), query)
+                            > view.cut().time()
+                    && !isPassedOver.test(query.id())) {
                 added.add(query.registration());
                 noteEnd(query.id(), view, ends);
                 view.catalog().tookOverAt(query).ifPresent(time -> handovers.put(query.id(), time));

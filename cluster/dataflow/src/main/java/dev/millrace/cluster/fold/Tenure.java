@@ -8,9 +8,9 @@ import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.time.Edition;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** A query of a shard, and {@link ShardMap#foldsUntil} for it. */
 public record Tenure(long queryId, OptionalLong tookOverAt, long until) {
@@ -22,11 +22,11 @@ public record Tenure(long queryId, OptionalLong tookOverAt, long until) {
                 .toList();
     }
 
-    /** What gives them to a new graph of one partition. It may run on any thread. */
+    /** What gives them to a new graph of one partition. One that left before it began is not learnt. It may run on any thread. */
     public static Consumer<MegaGraph> toGraph(List<Tenure> tenures, ShardId shard, ClusterView view) {
         List<RegisteredQuery> queries = tenures.stream()
-                .map(tenure -> view.catalog().query(tenure.queryId()))
-                .filter(Objects::nonNull)
+                .flatMap(tenure -> Stream.ofNullable(view.catalog().query(tenure.queryId()))
+                        .filter(query -> query.startsAt() < tenure.until()))
                 .map(query -> query.registration().inPartition(0))
                 .toList();
         Map<Edition, Long> editions = view.editionsOf(shard);

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 
 /** What a worker's queue alone may touch: a copy of the mega graph, and the partials that live batches are being added to. */
@@ -70,6 +71,12 @@ final class Workbench {
         bytesPerMs = Math.min(MOST_BYTES_PER_MS, BYTES_PER_CORE_MS * cores);
         this.counter = counter;
         graph = Engine.newGraph(partitions);
+    }
+
+    void learn(Consumer<MegaGraph> change) {
+        long bytesBefore = graph.learntBytes();
+        change.accept(graph);
+        counter.accept(Work.PLAN_BYTE, graph.learntBytes() - bytesBefore);
     }
 
     /**

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.shards;
 
+import dev.millrace.cluster.fold.FailedStarts;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.storage.SealedFile;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * The way out when some query's work hangs a shard or ends the node in a way that no limit foresaw: dropping it is enough.
  *
  * <p>A dropped query still owes its last windows. It becomes a <em>suspect</em> once this node has started several times without
- * getting through them, or a founding shard has stood in one step for long. A suspect is split off from any other queries.
+ * getting through them or {@linkplain FailedStarts through its learning}, or a founding shard has stood in one step for long. A suspect is split off from any other queries.
  * Those starts may have ended for any reason, so its fork is put on <em>trial</em>: it runs once the founding shards have caught up. If
  * the node ends in its trials too, or it stood in a step, the fork stands still until the leader gives it up for being late, unless the
  * other replicas finish it.
@@ -62,6 +63,7 @@ final class DroppedWork {
     private final Ticks ticks;
     private final ClusterView view;
     private final ShardMap map;
+    private final FailedStarts failedStarts;
     private final SealedFile file;
     private final WorkQueue io;
 
@@ -78,7 +80,8 @@ final class DroppedWork {
     private long mapChangedAt;
     private long heldSinceMs;
 
-    DroppedWork(Environment environment, Ticks ticks) {
+    DroppedWork(Environment environment, Ticks ticks, FailedStarts failedStarts) {
+        this.failedStarts = failedStarts;
         this.environment = environment;
         this.ticks = ticks;
         view = ticks.view();
@@ -143,6 +146,9 @@ final class DroppedWork {
 
     /** Only a trial counts against a suspect. */
     private void countTry(QueryInfo query, Map<ShardId, Replica> replicas) {
+        if (failedStarts.isWary() && !owing(query, replicas).isEmpty()) {
+            tries.merge(query.id(), MOST_TRIES + (triedSinceStart.contains(query.id()) ? 1 : 0), Math::max);
+        }
         boolean isSuspect = tries.getOrDefault(query.id(), 0) >= MOST_TRIES;
         boolean isRunning = owing(query, replicas).stream()
                 .filter(shard -> shard.isForked() || !isSuspect)

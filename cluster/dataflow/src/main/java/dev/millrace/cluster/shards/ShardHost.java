@@ -2,6 +2,7 @@ package dev.millrace.cluster.shards;
 
 import dev.millrace.cluster.coverage.LanePartial;
 import dev.millrace.cluster.delivery.Delivery;
+import dev.millrace.cluster.fold.FailedStarts;
 import dev.millrace.cluster.log.Log;
 import dev.millrace.cluster.reruns.Chaser;
 import dev.millrace.cluster.reruns.RerunRequests;
@@ -94,6 +95,7 @@ public final class ShardHost implements Ticks.Listener {
             Starts starts,
             Delivery delivery,
             RerunRequests reruns,
+            FailedStarts failedStarts,
             long shardBudget) {
         this.environment = environment;
         this.ticks = ticks;
@@ -131,7 +133,7 @@ public final class ShardHost implements Ticks.Listener {
                 OwnLease.keep(ticks, memory),
                 new AtomicLong(),
                 new OversizedSteps(environment.loop()),
-                new DroppedWork(environment, ticks),
+                new DroppedWork(environment, ticks, failedStarts),
                 overdue -> messenger.sendAll(ticks.view().voters(), overdue),
                 shardBudget);
         tables.onProgress(() -> replicas.values().stream()

@@ -14,5 +14,7 @@ public enum Work {
     DEALT_BYTE,
     /** Of a shard's state, each time that it closes windows. */
     CLOSED_BYTE,
-    CHECKPOINT_BYTE
+    CHECKPOINT_BYTE,
+    /** Of a query that a graph has learnt. */
+    PLAN_BYTE
 }
