@@ -20,6 +20,7 @@ Readers of changes get the same deletions in the same order as before, and the s
 An alarm whose key comes of a joined table kept every changed key while it followed a change, which was the same mistake. It now counts the table afresh once more than one row in 16 has changed.
 
 A folder in which 0.6.0 was stuck opened whole, with the raise that had been waiting, and opened again after a restart.
+On the same heap, 100 rows also replaced 250,000 rows of 31 columns, 600,000 with a text key, and 2,250,000 under an alarm that takes its key from the table.
 
 **Cost.** A lookup tests one more bit, in a set that is empty unless the table's history has a sweep. That was not timed.
 

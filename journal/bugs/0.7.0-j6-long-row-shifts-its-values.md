@@ -14,6 +14,8 @@
 
 If every record has the same unquoted separator and an empty last value, or a body has only that one record, it is byte for byte one whose lines end in a separator. It is read as that.
 
+Two small files were saved again in 105 ways, as spreadsheets and people do, and each replaced a table. None was misread, but for a quoted empty field, which is empty text as documented. Each refusal named its line or its cause.
+
 **Cost.** A file in which only some lines end in a separator is now refused, with the line. The fast scanner already wanted the header's count of fields, so it does nothing more for a record.
 
 **Tests.** The cases in `CsvTest`, and `RecordFileTest.aSeparatorMayEndEveryRecordButNotOnlySome`, which puts the long record on both sides of a part's end.

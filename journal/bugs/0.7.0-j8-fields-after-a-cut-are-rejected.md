@@ -11,6 +11,8 @@
 - A retry that is cut elsewhere may join new lines with old ones in one row, which can only be taken whole. The voters then name the new lines, and the node that has the body sends those again by themselves.
 - A table joins the parts. The tick names such rows in `PointsContinued`, and they keep each value for which they have none.
 - A stream cannot change a row, so it has two. Sums and extremes are then right. But a count is one too high, and a NULL breaks a countdown, for the same meter in every batch. So its queries still get the notice and the mark that a rejection gave.
+- A table's queries get that notice too. The first fix left them out, and a model testing it showed that the half row cleared a raised key untold. A point could instead keep the fields that it does not name, so that there is no half row.
+  But then line protocol could never make a column NULL, and a writer that relies on that would keep a stale limit untold.
 
 | How a point's fields are kept | Verdict |
 |---|---|
@@ -25,6 +27,9 @@ The sets follow the places in a request's bytes, where a node of 0.6.0 does not 
 
 **Still rejected.** A line that gives a field again, with new ones beside it, since the voters see no values and cannot tell whether they agree.
 
-**Cost.** About 3 bytes for each remembered point, and 1 for each line on its way.
+**Still open, as XJ8.** The two rows, and the half row, are told of but not mended. `RepeatedPointsTest.aPointThatIsCutBetweenTwoBodiesIsOneRow` shows it. One row would need the log to hold a point back from its queries until its last field has come, which no line says.
+
+**Cost.** About 3 bytes for each remembered point, and 1 for each line on its way. One node on four pinned cores took 6,000,000 points of 5,000 series, in bodies of 5,000, alternately with 0.6.0.
+It used 3.44, 3.54 and 3.88 µs of CPU a point, and 0.6.0 used 3.48, 3.46 and 3.60.
 
 **Tests.** `SeriesRuleTest.aPointGainsEachFieldOnceWhereverItsLinesAreCut` and the two after it, and `InfluxClientTest.everyFieldOfAPointCountsOnceWhereverBatchesAreCut` on real nodes.

@@ -6,7 +6,7 @@
 
 **Cause.** Each change replaced a whole row, and a column that its writer did not have was encoded like a NULL.
 
-**Fix.** From level 10 a table keeps a column that a CSV header leaves out, or that was added after the schema for which the rows were encoded. So does a replacement, for a column that all of its rows left out, since a nightly export is the likeliest old feed.
+**Fix.** From level 10 a table keeps a column that a CSV header or a message's Avro or Protobuf schema leaves out, or that was added after the schema for which the rows were encoded. So does a replacement, for a column that all of its rows left out, since a nightly export is the likeliest old feed.
 JSON, points and `INSERT` are as they were. They have no list of columns apart from their values, and many writers drop a NULL.
 
 | How the rows say so | Verdict |

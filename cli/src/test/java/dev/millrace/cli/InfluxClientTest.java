@@ -144,8 +144,10 @@ class InfluxClientTest {
     void everyFieldOfAPointCountsOnceWhereverBatchesAreCut() throws Exception {
         String columns =
                 IntStream.range(0, 70).mapToObj(n -> ", f" + n + " INT").collect(Collectors.joining());
-        client.sql("CREATE STREAM cut (meter INT" + columns + "); CREATE TABLE kept (meter INT PRIMARY KEY" + columns
-                + "); CREATE QUERY last_field AS SELECT meter FROM cut WHERE f69 = 69");
+        client.sql(
+                "CREATE STREAM cut (meter INT" + columns + "); CREATE TABLE kept (meter INT PRIMARY KEY" + columns
+                        + "); CREATE QUERY last_field AS SELECT meter FROM cut WHERE f69 = 69;"
+                        + "CREATE STREAM probes (meter INT); CREATE QUERY joined AS SELECT f69 FROM probes JOIN kept USING (meter)");
         for (String measurement : List.of("cut", "kept")) {
             List<String> lines = IntStream.range(0, 3 * 70)
                     .mapToObj(n -> "%s,meter=%d f%d=%3$d 10".formatted(measurement, n / 70, n % 70))
@@ -167,6 +169,8 @@ class InfluxClientTest {
             assertThat(kept).map(row -> row.get(name)).containsExactly(field, field, field);
         }
         assertThat(asAdmin("sql", "SHOW STREAMS")).doesNotContain("cut_rejected", "kept_rejected");
+        write(0, token, "probes meter=0");
+        assertThat(asAdmin("tail", "joined", "--from-start", "--json", "-n1")).contains("\"cause\":\"rejected\"");
         assertThat(asAdmin("tail", "last_field", "--from-start", "--json", "-n1"))
                 .contains("\"cause\":\"rejected\"");
     }

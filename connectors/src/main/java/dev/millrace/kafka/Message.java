@@ -96,6 +96,12 @@ final class Message {
                 : values.isEmpty() ? Bytes.of(storedValue) : values.get(index).bytes();
     }
 
+    /** Those of its value's schema, if it has one. */
+    @Nullable
+    List<String> fields() {
+        return values.isEmpty() ? null : values.get(index).fields();
+    }
+
     /** Why its value could not be decoded. */
     @Nullable
     String fault() {

@@ -146,7 +146,7 @@ final class Slice {
         if (message.fault() != null) {
             return message.fault();
         } else if (value != null) {
-            return into.add(value);
+            return into.add(value, reader -> reader.add(value, message.fields()));
         } else if (key == null || strayKeys == null) {
             return "the message has no value, so the content is its key";
         } else if (strayKeys.has(key)) {

@@ -24,21 +24,26 @@ final class AvroDecoder implements Decoder {
     private static final int MOST_DECIMAL_BYTES = 64;
 
     private final Schema schema;
+    private final @Nullable List<String> fields;
 
     AvroDecoder(SchemaRegistry.Registered registered) {
         // The registry has accepted them, perhaps by an older Avro's rules, and neither matters for reading.
         Schema.Parser parser = new Schema.Parser(NameValidator.NO_VALIDATION).setValidateDefaults(false);
         registered.references().values().forEach(parser::parse);
         schema = parser.parse(registered.text());
+        fields = schema.getType() == Schema.Type.RECORD
+                ? schema.getFields().stream().map(Schema.Field::name).toList()
+                : null;
     }
 
     @Override
-    public void write(byte[] message, int from, JsonGenerator out) throws IOException {
+    public @Nullable List<String> write(byte[] message, int from, JsonGenerator out) throws IOException {
         BinaryDecoder in = DecoderFactory.get().binaryDecoder(message, from, message.length - from, null);
         new Reading(in, message.length, out).write(schema);
         if (!in.isEnd()) {
             throw new IOException("bytes are left over");
         }
+        return fields;
     }
 
     private record Reading(BinaryDecoder in, int messageBytes, JsonGenerator out) {

@@ -10,6 +10,8 @@ import dev.millrace.records.wire.Bytes;
 import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +21,7 @@ final class JsonRun extends ByteArrayOutputStream {
     private final List<byte @Nullable []> messages;
     private final int[] starts;
     private final @Nullable String[] faults;
+    private final List<@Nullable List<String>> fields;
     private int next;
 
     JsonRun(List<byte @Nullable []> messages, Function<byte[], Decoder> decoders) {
@@ -26,13 +29,14 @@ final class JsonRun extends ByteArrayOutputStream {
         this.messages = messages;
         starts = new int[messages.size() + 1];
         faults = new String[messages.size()];
+        fields = new ArrayList<>(Collections.nCopies(messages.size(), null));
         while (next < messages.size()) {
             try (JsonGenerator out = JsonValues.newGenerator(this)) {
                 for (; next < messages.size(); starts[++next] = count) {
                     byte[] message = messages.get(next);
                     if (message != null) {
                         checkRoomFor(message.length);
-                        decoders.apply(message).write(message, Decoders.HEADER_BYTES, out);
+                        fields.set(next, decoders.apply(message).write(message, Decoders.HEADER_BYTES, out));
                         out.flush();
                     }
                 }
@@ -47,8 +51,9 @@ final class JsonRun extends ByteArrayOutputStream {
     Decoded get(int index) {
         byte[] message = messages.get(index);
         return message == null || faults[index] != null
-                ? new Decoded(message == null ? null : Bytes.of(message), faults[index])
-                : new Decoded(Bytes.of(buf).slice(starts[index], starts[index + 1] - starts[index]), null);
+                ? new Decoded(message == null ? null : Bytes.of(message), faults[index], null)
+                : new Decoded(
+                        Bytes.of(buf).slice(starts[index], starts[index + 1] - starts[index]), null, fields.get(index));
     }
 
     @Override

@@ -10,6 +10,8 @@ import com.google.protobuf.DynamicMessage;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Reads Protobuf by its writer's schema.
@@ -20,13 +22,14 @@ import java.util.List;
  */
 final class ProtobufDecoder implements Decoder {
     private final List<Descriptor> types;
+    private final Map<Descriptor, List<String>> fieldsByType = new ConcurrentHashMap<>();
 
     ProtobufDecoder(SchemaRegistry.Registered registered) {
         types = ProtoFiles.compile(registered).getMessageTypes();
     }
 
     @Override
-    public void write(byte[] message, int from, JsonGenerator out) throws IOException {
+    public List<String> write(byte[] message, int from, JsonGenerator out) throws IOException {
         CodedInputStream in = CodedInputStream.newInstance(message, from, message.length - from);
         int places = in.readSInt32();
         Descriptor type = typeAt(places <= 0 ? places : in.readSInt32(), types);
@@ -36,6 +39,10 @@ final class ProtobufDecoder implements Decoder {
         DynamicMessage parsed = DynamicMessage.parseFrom(type, in);
         in.checkLastTagWas(0);
         write(parsed, out);
+        return fieldsByType.computeIfAbsent(
+                type,
+                named ->
+                        named.getFields().stream().map(FieldDescriptor::getName).toList());
     }
 
     private static Descriptor typeAt(int place, List<Descriptor> types) throws IOException {

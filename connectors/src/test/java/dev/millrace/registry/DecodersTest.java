@@ -11,18 +11,29 @@ import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.DoubleValue;
 import com.google.protobuf.Timestamp;
 import dev.millrace.connector.ConnectorFailure;
+import dev.millrace.connector.Fields;
 import dev.millrace.connector.Outage;
 import dev.millrace.fuzz.Fuzzer;
+import dev.millrace.records.Column;
+import dev.millrace.records.ColumnBatch;
+import dev.millrace.records.ColumnType;
+import dev.millrace.records.Name;
+import dev.millrace.records.encoding.RowsReader;
+import dev.millrace.records.text.Dialect;
+import dev.millrace.records.text.JsonMessages;
+import dev.millrace.records.wire.Bytes;
 import dev.millrace.testkit.FakeRegistry;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.stream.Stream;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.generic.GenericDatumWriter;
@@ -244,6 +255,35 @@ class DecodersTest {
                                                 .isNull();
                                     }
                                 })));
+    }
+
+    /** A field that a schema has and a message lacks is NULL. The last message is plain JSON. */
+    @Test
+    void aTableKeepsOnlyTheColumnsThatAMessagesSchemaLacks() {
+        dev.millrace.records.Schema table = dev.millrace.records.Schema.ofTable(
+                Stream.of("phase", "note", "previous", "feeder", "rating")
+                        .map(name -> new Column(
+                                Name.unquoted(name), name.equals("feeder") ? ColumnType.INT : ColumnType.VARCHAR))
+                        .toList(),
+                true,
+                List.of(0));
+        JsonMessages rows = new Fields(List.of(new Dialect.Source("feeder", "site.feeder"))).readerOf(table, false);
+        for (Decoded each : List.of(
+                avro.decode(List.of(avroReading())).get(0),
+                protobuf.decode(List.of(protobufReading())).get(0))) {
+            rows.add(Bytes.of("{\"phase\": \"A\"}".getBytes(StandardCharsets.UTF_8)), each.fields());
+        }
+        rows.add(Bytes.of("{\"phase\": \"A\"}".getBytes(StandardCharsets.UTF_8)), null);
+
+        List<String> leftOut = new ArrayList<>();
+        RowsReader reader = new RowsReader(table.types());
+        reader.onLeftOut((column, from, to) ->
+                leftOut.add(from + " " + table.columns().get(column).name().written()));
+        reader.reset(rows.finish().bytes());
+        reader.next(new ColumnBatch(table.types()), new boolean[table.types().size()]);
+        assertThat(leftOut)
+                .filteredOn(each -> !each.endsWith("_deleted"))
+                .containsExactly("0 rating", "1 previous", "1 rating");
     }
 
     private static byte[] avroReading() {

@@ -7,6 +7,7 @@ import dev.millrace.records.EncodedRows;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.wire.ByteWriter;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -52,6 +53,16 @@ public final class RowsWriter {
     /** The rows' source does not have this column at all. They read as NULL there, and a table keeps the values that it has. */
     public void leaveOut(int column) {
         columns[column].isLeftOut = true;
+    }
+
+    /** The same for exactly these columns, from the next row on. Call it between rows. */
+    public void leaveOutOnly(BitSet places) {
+        for (int column = 0; column < columns.length; column++) {
+            if (columns[column].isLeftOut != places.get(column) && chunkRows > 0) {
+                flushChunk();
+            }
+            columns[column].isLeftOut = places.get(column);
+        }
     }
 
     public void endRow() {

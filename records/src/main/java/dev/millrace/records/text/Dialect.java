@@ -57,6 +57,10 @@ public record Dialect(
 
     /** A field is given by its name, or in CSV by its place, as in {@code #1}. */
     public record Source(String column, String field) {
+        boolean startsWith(String path) {
+            return field.regionMatches(true, 0, path, 0, path.length());
+        }
+
         public boolean isOf(Schema schema) {
             return schema.columns().stream()
                     .anyMatch(each -> each.name().written().equalsIgnoreCase(column));
@@ -117,7 +121,7 @@ public record Dialect(
 
     /** Whether a source begins so, as {@code ENERGY.Power[0]} does with {@code ENERGY.} and {@code ENERGY.Power[}. */
     boolean looksInto(String path) {
-        return sources.stream().anyMatch(source -> source.field().regionMatches(true, 0, path, 0, path.length()));
+        return sources.stream().anyMatch(source -> source.startsWith(path));
     }
 
     long parseTime(int column, char[] text, int offset, int length) {

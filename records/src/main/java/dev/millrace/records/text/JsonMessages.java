@@ -7,8 +7,11 @@ import dev.millrace.records.Schema;
 import dev.millrace.records.encoding.RowsWriter;
 import dev.millrace.records.wire.Bytes;
 import java.nio.charset.StandardCharsets;
+import java.util.BitSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Turns messages of JSON, as a broker holds them, into rows. A bad message harms no other. For one thread. */
 public final class JsonMessages {
@@ -21,6 +24,8 @@ public final class JsonMessages {
     /** None if any time is taken. */
     private final int[] doubtedColumns;
 
+    private final Dialect dialect;
+    private final IdentityHashMap<List<String>, BitSet> leftOutByFields = new IdentityHashMap<>();
     private boolean showsCountFromZero;
 
     /** No less than the rows that are not encoded yet will take. */
@@ -38,6 +43,7 @@ public final class JsonMessages {
     /** With a dialect {@linkplain Dialect#ofMessages of messages}. */
     public JsonMessages(Schema schema, Dialect dialect, boolean refusesDays) {
         this.schema = schema;
+        this.dialect = dialect;
         rows = new RowsWriter(schema.types());
         parser = new NdjsonParser(schema, dialect, rows);
         byName = dialect.sources().isEmpty() ? parser : new NdjsonParser(schema, Dialect.PLAIN, rows);
@@ -49,6 +55,33 @@ public final class JsonMessages {
     /** Adds the message's one object as a row, or throws {@link MillraceException} and adds nothing. */
     public void add(Bytes message) {
         add(message, parser);
+    }
+
+    /**
+     * The same, where the message's writer may have a schema. A table then keeps the columns for which that has no field.
+     *
+     * @param fields the schema's, as the same list for each of its messages
+     */
+    public void add(Bytes message, @Nullable List<String> fields) {
+        if (schema.isTable()) {
+            rows.leaveOutOnly(fields == null ? new BitSet() : leftOutByFields.computeIfAbsent(fields, this::leftOutBy));
+        }
+        add(message, parser);
+    }
+
+    private BitSet leftOutBy(List<String> fields) {
+        BitSet leftOut = new BitSet();
+        leftOut.set(0, schema.columns().size());
+        ColumnFinder finder = new ColumnFinder(schema, dialect);
+        IntStream whole = fields.stream().mapToInt(field -> finder.find(field, 0));
+        IntStream nested = dialect.sources().stream()
+                .filter(source -> fields.stream()
+                        .anyMatch(field -> source.startsWith(field + ".") || source.startsWith(field + "[")))
+                .mapToInt(source -> finder.columnNamed(source.column()));
+        IntStream.concat(whole, nested)
+                .filter(column -> column != ColumnFinder.NONE)
+                .forEach(leftOut::clear);
+        return leftOut;
     }
 
     /** The same, for an object whose fields have their columns' names, whatever the sources say. */

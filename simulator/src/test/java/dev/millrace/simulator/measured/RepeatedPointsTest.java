@@ -11,6 +11,7 @@ import dev.millrace.records.text.LineProtocol;
 import dev.millrace.records.text.Precision;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
+import dev.millrace.testkit.KnownBug;
 import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
@@ -46,6 +47,15 @@ final class RepeatedPointsTest {
             assertThat(ack.accepted()).isEqualTo(attempt == 0 ? 2 : 0);
             desk.restartFromCheckpoints();
         }
+    }
+
+    @KnownBug(value = "XJ8", shows = "rows of one point")
+    @Test
+    void aPointThatIsCutBetweenTwoBodiesIsOneRow() {
+        int rows = send("s,k=1 kw=1 " + HISTORY).accepted()
+                + send("s,k=1 ts=" + HISTORY + "i " + HISTORY).accepted();
+
+        assertThat(rows).as("rows of one point").isOne();
     }
 
     private static String line(int meter, long stamp, boolean stampIsInAField) {

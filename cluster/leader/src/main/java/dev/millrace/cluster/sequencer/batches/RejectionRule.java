@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * just afterwards, so the stretch that is told reaches a little ahead. The stream's windows get a weak mark wherever it takes rows in that stretch.
  *
  * <p>A point whose fields came in several bodies is told of in the same way. All its values count, but a stream has it as several rows with NULLs,
- * which may change a count, break a countdown or hide a comparison of two fields. A table joins those rows, and so lacks nothing.
+ * which may change a count, break a countdown or hide a comparison of two fields. A table joins those rows, but had NULLs between them.
  */
 public final class RejectionRule {
     private static final long SECOND_MS = 1_000;
@@ -56,7 +56,7 @@ public final class RejectionRule {
         }
         int streamId = verdict.batch().streamId();
         boolean isTable = view.catalog().stream(streamId).schema().isTable();
-        if (hasRejections(verdict.outcome()) || (verdict.continued().length > 0 && !isTable)) {
+        if (hasRejections(verdict.outcome()) || verdict.continued().length > 0) {
             rejecting.add(streamId);
         }
         if (verdict.continued().length > 0 && isTable) {
