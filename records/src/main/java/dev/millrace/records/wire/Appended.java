@@ -11,4 +11,7 @@ import java.lang.annotation.Target;
  */
 @Retention(RetentionPolicy.RUNTIME)
 @Target(ElementType.RECORD_COMPONENT)
-public @interface Appended {}
+public @interface Appended {
+    /** For a last list. It is not written while it is empty, so the release before can read the record until the list has something. */
+    boolean omitsEmpty() default false;
+}

@@ -1,5 +1,6 @@
 package dev.millrace.records.wire;
 
+import java.util.List;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.RecordComponent;
@@ -28,6 +29,9 @@ final class RecordCodec implements Codec<Object> {
     private final Component[] components;
     private final Constructor<?> constructor;
 
+    /** The components from this one on are {@linkplain Appended#omitsEmpty omitted} while they and all after them are empty. */
+    private final int firstOmittable;
+
     RecordCodec(Class<?> type) {
         RecordComponent[] declared = type.getRecordComponents();
         components = new Component[declared.length];
@@ -41,6 +45,11 @@ final class RecordCodec implements Codec<Object> {
             throw new IllegalArgumentException(type + " lacks a field or its canonical constructor", e);
         }
         constructor.setAccessible(true);
+        int first = declared.length;
+        while (first > 0 && components[first - 1].appended && declared[first - 1].getAnnotation(Appended.class).omitsEmpty()) {
+            first--;
+        }
+        firstOmittable = first;
     }
 
     private static Component component(RecordComponent declared, Field field) {
@@ -56,7 +65,12 @@ final class RecordCodec implements Codec<Object> {
     @Override
     public void write(Object record, ByteWriter out) {
         try {
-            for (Component component : components) {
+            int count = components.length;
+            while (count > firstOmittable && List.of().equals(components[count - 1].field.get(record))) {
+                count--;
+            }
+            for (int i = 0; i < count; i++) {
+                Component component = components[i];
                 if (component.kind == Kind.OTHER) {
                     writeOther(component, component.field.get(record), out);
                 } else {

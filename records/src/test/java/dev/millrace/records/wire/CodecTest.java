@@ -12,6 +12,19 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class CodecTest {
+    record Earlier(long time) {}
+
+    record Later(long time, @Appended(omitsEmpty = true) List<String> names) {}
+
+    @Test
+    void anEarlierReleaseReadsARecordWhoseAppendedListIsEmpty() {
+        Codec<Later> codec = Codec.of(Later.class);
+        assertThat(Codec.of(Earlier.class).decode(codec.encode(new Later(5, List.of())))).isEqualTo(new Earlier(5));
+        for (Later each : List.of(new Later(5, List.of()), new Later(5, List.of("a")))) {
+            assertThat(codec.decode(codec.encode(each))).isEqualTo(each);
+        }
+    }
+
     private static final Codec<Tree> CODEC = Codec.of(Tree.class);
 
     sealed interface Tree {}
