@@ -17,6 +17,8 @@
 **Fix.** Only numbers that all come to one node prove that a producer takes no turns (`Turns`). Any other stays listed at a silent node. Its streams are as overdue as its last proof, so they cost nothing while it gets through within their patience, and wait and are marked again whenever it does not.
 Windows on `accepted_at` stay open from that proof, so the onset is marked too. It is struck off after 5 minutes in which no request of its own was held up. A producer that sends `Follows-Next-Node` chooses its nodes itself and goes round a silent one, so its turns do not count.
 
+**The first fix went too far.** A model that tested it slowed a producer down after its node was killed. Each longer gap was taken for a request that had been held up, so the marks never ended. A gap now counts only if the next is under half as long, and for at most 5 minutes if the node refuses connections (`norForLongIfItOnlySlowsDown`).
+
 **Cost.** A slow producer behind a balancer has no such proof. A frozen node marks its stream for 5 minutes, which is as long as the node serves it. A killed one does so for twice the producer's stay away.
 
 **Tests.** `StuckRequestsTest.aProducerBehindABalancerHasNotLeftAFrozenNode`, and the three after it.

@@ -11,3 +11,6 @@
 **Fix.** Holes count from the start of the stream's stall. A new leader goes on with the logged doubt until each serving node has vouched to it. On real nodes the first 30 to 74 ms are now unmarked, as with no election.
 
 **Tests.** `StuckRequestsTest.anElectionDoesNotForgetARequestThatIsStuck` and `norTheStartOfAStall`.
+
+**A vouch that lay in a relay** hid a stall's start in the same way, since it was dated by its arrival. A node's clock could date it, but would add its errors to every result's delay. Instead, the vouches that come together after a gap show nothing until a later one follows.
+That keeps windows open for 50 ms more after a relay's hiccup. The test is `aVouchThatLayInARelayShowsNothingOfTheTimeSince`.

@@ -11,4 +11,6 @@
 **Fix.** The leader gives a sign of a stall whenever a stream stops waiting for a node that is away, so its backlog is marked for as long again. From level 10, a replay of several producers is held as recent data is: it trails by the length of the hold, and waits for each steady producer.
 Each move that it makes while a wait is still owed is marked.
 
+**The first fix went too far.** It took two runs of `ingest`, one after the other, for producers that share a replay. Any stall then marked its windows, and two tests of the commands failed on a busy machine. A replay is now shared only if a producer comes back after another, and neither has finished (`producersThatOnlyFollowEachOtherInAReplayGetNoMark`).
+
 **Tests.** `StuckRequestsTest.theBacklogAfterALateFailoverIsMarked` and `aStallInAReplayOfSeveralProducersLeavesNoWindowShortAndUnmarked`.

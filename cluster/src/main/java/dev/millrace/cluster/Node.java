@@ -173,7 +173,7 @@ public final class Node implements Backend {
     public CompletableFuture<Ack> ingest(
             String stream, RecordFormat format, Bytes body, @Nullable ProducerNumber number, Client client) {
         return environment.loop().callSoon(reply -> {
-            parts.log.holdUps().onRequest(stream, number, reply);
+            parts.log.holdUps().onRequest(stream, number);
             parts.entrance.ingest(new Ingest(stream, format, body, number, client), reply);
         });
     }
@@ -193,13 +193,22 @@ public final class Node implements Backend {
 
     @Override
     public void noteAge(String name, long ageMs) {
-        environment.loop().executeSoon(() -> {
-            ClusterView view = parts.ticks.view();
-            StreamInfo stream = view.catalog().findStream(name);
-            if (stream != null && view.shortfalls().isBacklog(stream.id(), view.time() - ageMs)) {
-                parts.log.holdUps().noteHeldUp(name, Math.min(ageMs, view.time() - stream.createdAt()));
-            }
-        });
+        environment.loop().executeSoon(() -> parts.log.holdUps().noteAge(name, ageMs));
+    }
+
+    @Override
+    public void noteUpload(String stream, @Nullable ProducerNumber number, long tookMs) {
+        environment.loop().executeSoon(() -> parts.log.holdUps().noteUpload(stream, number, tookMs));
+    }
+
+    @Override
+    public void noteArrivalStamps(String stream) {
+        environment.loop().executeSoon(() -> parts.log.holdUps().noteArrivalStamps(stream));
+    }
+
+    @Override
+    public void noteShutOut() {
+        environment.loop().executeSoon(parts.log.holdUps()::onShutOut);
     }
 
     @Override

@@ -41,7 +41,7 @@ final class SelfReport {
                 clock.heldStepMs(),
                 parts.log.history().syncedThrough(),
                 environment.cpuCount(),
-                parts.timedProducers.expected(self),
+                self == null ? parts.log.holdUps().namedBeforeAdmission() : parts.timedProducers.expected(self),
                 parts.log.holdUps().untoldMs(),
                 parts.log.clockWitness().testimony(),
                 health);

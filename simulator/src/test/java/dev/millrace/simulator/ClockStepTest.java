@@ -31,9 +31,10 @@ final class ClockStepTest {
 
     @ParameterizedTest
     @CsvSource({"1, 172800000", "1, -400", "3, 172800000", "3, -10000", "3, 400"})
-    void aStepThatIsUndoneLeavesNoTrace(int nodes, long stepMs) {
+    void aStepThatIsUndoneMovesNoWindow(int nodes, long stepMs) {
         Scene scene = new Scene(nodes, COUNT);
         sendFor(scene, 2000);
+        long steppedAt = scene.world.wallMs();
         setClocks(scene, stepMs);
         sendFor(scene, 4000);
         assertThat(leadMs(scene)).isBetween(-100L, 0L);
@@ -42,7 +43,13 @@ final class ClockStepTest {
         sendFor(scene, 3000);
 
         assertThat(status(scene).problems()).isEmpty();
-        assertThat(windows(scene)).hasSizeGreaterThan(8).noneMatch(ResultLine.Window::gap);
+        // A long step forward cannot be told from a suspend, so it marks as a short stall does.
+        long markedForMs = stepMs > 500 ? 4000 : 0;
+        assertThat(windows(scene))
+                .hasSizeGreaterThan(8)
+                .filteredOn(ResultLine.Window::gap)
+                .hasSizeBetween((int) (markedForMs / 1500), (int) (markedForMs / 1000))
+                .allMatch(window -> window.end() > steppedAt - 200 && window.end() <= steppedAt + markedForMs);
         assertThat(scene.results().subList(1, 8)).containsOnly(10L);
     }
 

@@ -29,6 +29,9 @@ public interface Backend extends NodeApi {
 
     CompletableFuture<Void> acceptLoss(Caller caller, @Nullable ProducerNumber number);
 
+    /** See {@link Gate#noteShutOut}. */
+    default void noteShutOut() {}
+
     CompletableFuture<Vitals> vitals();
 
     /** A subscriber that also counts how late its windows are, for {@link #vitals}. */

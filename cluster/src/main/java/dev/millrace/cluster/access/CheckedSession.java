@@ -130,9 +130,13 @@ final class CheckedSession implements Session {
     }
 
     private void noteOfProducer(ProducerNumber number, Consumer<ProducerNumber> note) {
+        noteIfProducer(() -> note.accept(Objects.requireNonNull(own(number))));
+    }
+
+    private void noteIfProducer(Runnable note) {
         var unused = checked(
                 () -> {
-                    note.accept(Objects.requireNonNull(own(number)));
+                    note.run();
                     return CompletableFuture.completedFuture(null);
                 },
                 Role.INGEST);
@@ -140,12 +144,17 @@ final class CheckedSession implements Session {
 
     @Override
     public void noteAge(String stream, long ageMs) {
-        var unused = checked(
-                () -> {
-                    node.noteAge(stream, ageMs);
-                    return CompletableFuture.completedFuture(null);
-                },
-                Role.INGEST);
+        noteIfProducer(() -> node.noteAge(stream, ageMs));
+    }
+
+    @Override
+    public void noteUpload(String stream, @Nullable ProducerNumber number, long tookMs) {
+        noteIfProducer(() -> node.noteUpload(stream, own(number), tookMs));
+    }
+
+    @Override
+    public void noteArrivalStamps(String stream) {
+        noteIfProducer(() -> node.noteArrivalStamps(stream));
     }
 
     @Override

@@ -19,6 +19,9 @@ public interface Gate {
         return admit(secret);
     }
 
+    /** A connection was closed unread, since the others leave no room. It may have been a producer's. */
+    default void noteShutOut() {}
+
     /** The listener is called on the node's loop, once {@link Session#isRevoked} may have changed. It must be brief. */
     default void onRevocation(Runnable listener) {}
 

@@ -47,6 +47,12 @@ public interface NodeApi {
     /** Rows are about to come that have waited so long at their writer. If the stream had a stall meanwhile, they are its backlog. */
     void noteAge(String stream, long ageMs);
 
+    /** The body of the request that is about to come took so long to arrive. This node's own stall may have been part of that. */
+    default void noteUpload(String stream, @Nullable ProducerNumber number, long tookMs) {}
+
+    /** Rows are about to come whose stamps are their time of arrival, so a delay moves them on measured time too. */
+    default void noteArrivalStamps(String stream) {}
+
     /** The request that is about to come is one of those that its producer deals over several nodes. */
     void noteStripe(ProducerNumber number);
 

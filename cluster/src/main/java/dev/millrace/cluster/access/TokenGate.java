@@ -114,6 +114,11 @@ public final class TokenGate implements Gate {
     }
 
     @Override
+    public void noteShutOut() {
+        node.noteShutOut();
+    }
+
+    @Override
     public CompletableFuture<Boolean> isReady() {
         return node.isReady();
     }

@@ -97,6 +97,11 @@ public final class DataClock {
 
     /** With {@code chains}, a jump may be measured from rows that await belief, as it is from {@link Edition#SIXTH}. */
     public void observe(StampSummary summary, long now, boolean chains) {
+        observe(summary, now, chains, false);
+    }
+
+    /** No number of rows backs a jump that {@code isContradicted}. They are kept for {@link #believeBacked}. */
+    public void observe(StampSummary summary, long now, boolean chains, boolean isContradicted) {
         StampSummary request = summary.weighed();
         if (request.runs().isEmpty()) {
             return;
@@ -107,12 +112,30 @@ public final class DataClock {
         if (newest == NOTHING) {
             newest = request.largestRun().from();
         }
-        follow(request, chains ? outliers.reach() : NOTHING);
+        follow(request, chains ? outliers.reach() : NOTHING, isContradicted);
         long median = request.tailMedian();
         if (median > Math.max(newest, chains ? outliers.reach() : NOTHING) + longestJumpMs()) {
-            witness(request);
+            witness(request, isContradicted);
         } else if (median >= watermark) {
             jumpedRows = 0;
+        }
+    }
+
+    /** Whether some rows have made a jump that is neither believed nor refuted. */
+    public boolean hasJump() {
+        return outliers.rows() > 0 || jumpedRows > 0;
+    }
+
+    /** Once nothing contradicts the jumps that have been made. Rows that have taken the stream forward meanwhile have refuted them. */
+    public void believeBacked() {
+        if (outliers.rows() > 0 && outliers.areBackedBy(0)) {
+            newest = Math.max(newest, outliers.most());
+            outliers = Outliers.NONE;
+        }
+        if (jumpedRows >= WITNESSES) {
+            newest = Math.max(newest, jumpedTo);
+            jumpedRows = 0;
+            outliers = Outliers.NONE;
         }
     }
 
@@ -182,7 +205,7 @@ public final class DataClock {
         return Math.max(rule.maxJumpMs(), habits == null ? 0 : 2 * habits.stride());
     }
 
-    private void follow(StampSummary request, long awaited) {
+    private void follow(StampSummary request, long awaited, boolean isContradicted) {
         List<Run> runs = request.runs();
         boolean alone = true;
         boolean advanced = false;
@@ -193,7 +216,7 @@ public final class DataClock {
                 weigh(current, advanced);
                 current = 0;
                 advanced = false;
-                if (!isBacked(request, at, alone)) {
+                if (!isBacked(request, at, alone, isContradicted)) {
                     return;
                 }
             }
@@ -219,16 +242,16 @@ public final class DataClock {
     }
 
     /** If the run and those just after it are too few to be believed, they join the outliers. */
-    private boolean isBacked(StampSummary request, int at, boolean alone) {
+    private boolean isBacked(StampSummary request, int at, boolean alone, boolean isContradicted) {
         Run run = request.runs().get(at);
         Run ahead = request.chainFrom(at, longestJumpMs());
         int rows = Math.min(ahead.rows(), request.tailRows());
-        if (outliers.rows() > 0 && outliers.least() < run.from() && outliers.areBackedBy(rows)) {
+        if (!isContradicted && outliers.rows() > 0 && outliers.least() < run.from() && outliers.areBackedBy(rows)) {
             // Each backs the earlier ones, but they say nothing for a later one.
             believe(new Run(outliers.least(), outliers.least(), outliers.rows()));
             outliers = outliers.beyond(newest);
         }
-        if (!isUnusual(run) || outliers.areBackedBy(rows)) {
+        if (!isUnusual(run) || (!isContradicted && outliers.areBackedBy(rows))) {
             outliers = Outliers.NONE;
             return true;
         }
@@ -250,14 +273,16 @@ public final class DataClock {
     }
 
     /** For a request that ends with rows beyond the longest jump. */
-    private void witness(StampSummary request) {
+    private void witness(StampSummary request, boolean isContradicted) {
         long median = request.tailMedian();
         long previous = risenTo;
         rises = jumpedRows > 0 && median > previous ? rises + 1 : 1;
         risenTo = median;
         jumpedTo = jumpedRows == 0 ? median : Math.min(jumpedTo, median);
         jumpedRows += request.tailRows();
-        if (jumpedRows >= WITNESSES) {
+        if (isContradicted) {
+            return;
+        } else if (jumpedRows >= WITNESSES) {
             newest = Math.max(newest, jumpedTo);
         } else if (habits != null && rises >= SPARSE_WITNESSES && median - jumpedTo > rule.maxJumpMs()) {
             newest = Math.max(newest, previous);
@@ -269,6 +294,6 @@ public final class DataClock {
         }
         jumpedRows = 0;
         outliers = Outliers.NONE;
-        follow(request, NOTHING);
+        follow(request, NOTHING, false);
     }
 }

@@ -1,10 +1,10 @@
 package dev.millrace.records.wire;
 
-import java.util.List;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +46,9 @@ final class RecordCodec implements Codec<Object> {
         }
         constructor.setAccessible(true);
         int first = declared.length;
-        while (first > 0 && components[first - 1].appended && declared[first - 1].getAnnotation(Appended.class).omitsEmpty()) {
+        while (first > 0
+                && components[first - 1].appended
+                && declared[first - 1].getAnnotation(Appended.class).omitsEmpty()) {
             first--;
         }
         firstOmittable = first;

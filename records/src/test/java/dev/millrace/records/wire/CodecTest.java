@@ -19,7 +19,8 @@ class CodecTest {
     @Test
     void anEarlierReleaseReadsARecordWhoseAppendedListIsEmpty() {
         Codec<Later> codec = Codec.of(Later.class);
-        assertThat(Codec.of(Earlier.class).decode(codec.encode(new Later(5, List.of())))).isEqualTo(new Earlier(5));
+        assertThat(Codec.of(Earlier.class).decode(codec.encode(new Later(5, List.of()))))
+                .isEqualTo(new Earlier(5));
         for (Later each : List.of(new Later(5, List.of()), new Later(5, List.of("a")))) {
             assertThat(codec.decode(codec.encode(each))).isEqualTo(each);
         }

@@ -105,6 +105,7 @@ public final class HttpServer {
 
     private void accept(Channel channel, Site served) {
         if (!served.connections().accept(channel)) {
+            served.gate().noteShutOut();
             return;
         }
         channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);

@@ -35,6 +35,7 @@ final class InfluxEndpoints {
                 ? UUID.randomUUID()
                 : UUID.nameUUIDFromBytes(
                         (number.sequence() + " " + number.producerId()).getBytes(StandardCharsets.UTF_8));
+        EarlierWait wait = EarlierWait.of(request.headers());
         return new Call(
                 Limits.INGEST_BODY_BYTES,
                 body -> new LineWrite(
@@ -42,7 +43,7 @@ final class InfluxEndpoints {
                                 new Delivery(body, precision, LineWrite.SOURCE, id, number != null),
                                 number,
                                 request.thread())
-                        .run()
+                        .run(wait)
                         .thenApply(InfluxEndpoints::reply),
                 refusal -> request.node().watch(null, CompletableFuture.failedFuture(refusal)));
     }

@@ -77,9 +77,15 @@ final class LineWrite {
     }
 
     /** Completes once every row is saved. */
-    CompletableFuture<Written> run() {
+    CompletableFuture<Written> run(EarlierWait wait) {
         return CompletableFuture.runAsync(() -> measurements = LineProtocol.measurementsIn(delivery.body()), thread)
-                .thenCompose(found -> write());
+                .thenCompose(found -> {
+                    for (String name : measurements) {
+                        wait.tellAge(node, name);
+                        wait.tellUpload(node, name, null);
+                    }
+                    return write();
+                });
     }
 
     private CompletableFuture<Written> write() {
@@ -133,6 +139,9 @@ final class LineWrite {
 
     /** The rejected rows go first, so that a body whose bad points have nowhere to go is refused whole. */
     private CompletableFuture<Written> send(Sorted sorted) {
+        if (!sorted.stamped()) {
+            sorted.rows().keySet().forEach(stream -> node.noteArrivalStamps(stream.key()));
+        }
         BiFunction<Name, Condition.SeriesPoints, ProducerNumber> numbering = numberingOf(sorted);
         return all(sorted.rejected().entrySet().stream().map(part -> sendRejected(part.getKey(), part.getValue())))
                 .thenCompose(saved -> all(sorted.rows().entrySet().stream()
@@ -183,10 +192,12 @@ final class LineWrite {
     /** Each round has fewer lines, since these were refused for others that it lacks. */
     private CompletableFuture<Void> sendAdditions(Taken part, List<RefusedLines> refused) {
         return LineProtocol.additionsOf(delivery, part, refused)
-                .map(rest -> new LineWrite(node, rest, null, thread).run().thenAccept(written -> {
-                    rejectedRows.addAndGet(written.rejectedRows());
-                    lateRows.addAndGet(written.lateRows());
-                }))
+                .map(rest -> new LineWrite(node, rest, null, thread)
+                        .run(EarlierWait.ofAge(0))
+                        .thenAccept(written -> {
+                            rejectedRows.addAndGet(written.rejectedRows());
+                            lateRows.addAndGet(written.lateRows());
+                        }))
                 .orElse(CompletableFuture.completedFuture(null));
     }
 

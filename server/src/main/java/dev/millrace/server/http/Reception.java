@@ -93,7 +93,14 @@ final class Reception {
 
     /** The session checks each call too. This spares reading the body of a request that it would refuse. */
     private Admitted open(Route route, Request request) {
-        site.connections().identify(channel, request.node());
+        try {
+            site.connections().identify(channel, request.node());
+        } catch (MillraceException noRoom) {
+            if (bringsRecords(route) && request.node().caller().has(Role.INGEST)) {
+                site.gate().noteShutOut();
+            }
+            throw noRoom;
+        }
         request.node().caller().require(route.roles().toArray(Role[]::new));
         return new Admitted(route.handler().apply(request), request.node(), bringsRecords(route));
     }

@@ -25,7 +25,6 @@ record RecordsEndpoint(Session node, String stream, boolean followsAdvice, Execu
     private static final AsciiString SECOND_NODE = AsciiString.cached("Second-Node");
     private static final AsciiString WITNESS = AsciiString.cached(Hindsight.WITNESS);
     private static final AsciiString CLUSTER = AsciiString.cached(Hindsight.CLUSTER);
-    private static final AsciiString AGE = AsciiString.cached(Hindsight.AGE);
     private static final AsciiString LOST_SINCE = AsciiString.cached(Hindsight.LOST_SINCE);
     private static final AsciiString STRIPED = AsciiString.cached(Pipelining.STRIPED);
     private static final AsciiString FOLLOWS_NEXT_NODE = AsciiString.cached("Follows-Next-Node");
@@ -37,13 +36,8 @@ record RecordsEndpoint(Session node, String stream, boolean followsAdvice, Execu
             request.node().noteFollower(head.number());
         }
         RecordsEndpoint endpoint = new RecordsEndpoint(request.node(), request.name(), follows, request.thread());
-        boolean hasAge = request.headers().contains(AGE);
-        if (hasAge) {
-            request.node()
-                    .noteAge(
-                            request.name(),
-                            Requests.count(Hindsight.AGE, request.headers().get(AGE)));
-        }
+        EarlierWait wait = EarlierWait.of(request.headers());
+        wait.tellAge(request.node(), request.name());
         boolean isStriped = request.headers().containsValue(STRIPED, "true", true);
         if (isStriped && head.number() != null) {
             request.node().noteStripe(head.number());
@@ -51,25 +45,28 @@ record RecordsEndpoint(Session node, String stream, boolean followsAdvice, Execu
         if (request.headers().contains(WITNESS)) {
             return endpoint.callFor(
                     head,
+                    wait,
                     Requests.count(Hindsight.WITNESS, request.headers().get(WITNESS)),
                     request.headers().get(CLUSTER));
         }
-        Call call = endpoint.callFor(head);
-        return !hasAge && !isStriped && IngestHead.statesOnlyNumbers(request.headers(), request.url())
-                ? call.repeatedBy(number -> endpoint.callFor(new IngestHead(number, head.formatOfRows())))
+        Call call = endpoint.callFor(head, wait);
+        return wait.ageMs() == 0 && !isStriped && IngestHead.statesOnlyNumbers(request.headers(), request.url())
+                ? call.repeatedBy(
+                        number -> endpoint.callFor(new IngestHead(number, head.formatOfRows()), EarlierWait.ofAge(0)))
                 : call;
     }
 
-    private Call callFor(IngestHead head) {
+    private Call callFor(IngestHead head, EarlierWait wait) {
         return callOf(
                 head,
-                body -> ingest(head, body).handleAsync((ack, failure) -> replyTo(head.number(), ack, failure), thread));
+                body -> ingest(head, wait, body)
+                        .handleAsync((ack, failure) -> replyTo(head.number(), ack, failure), thread));
     }
 
     /** The writer gives up its witness once it has an ack, so that waits until the witness has been heard. */
-    private Call callFor(IngestHead head, long witness, @Nullable String givenBy) {
+    private Call callFor(IngestHead head, EarlierWait wait, long witness, @Nullable String givenBy) {
         return callOf(head, body -> {
-            CompletableFuture<Ack> acked = ingest(head, body);
+            CompletableFuture<Ack> acked = ingest(head, wait, body);
             return acked.thenCompose(ack -> node.hearWitness(witness, givenBy).exceptionally(failure -> {
                         throw new MillraceException(
                                 head.number() == null ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.UNAVAILABLE,
@@ -94,7 +91,8 @@ record RecordsEndpoint(Session node, String stream, boolean followsAdvice, Execu
         return new Call(Limits.INGEST_BODY_BYTES, run, refusal -> node.noteRefusal(stream, head.number(), refusal));
     }
 
-    private CompletableFuture<Ack> ingest(IngestHead head, Bytes body) {
+    private CompletableFuture<Ack> ingest(IngestHead head, EarlierWait wait, Bytes body) {
+        wait.tellUpload(node, stream, head.number());
         return node.ingest(stream, head.formatOf(body), body, head.number());
     }
 

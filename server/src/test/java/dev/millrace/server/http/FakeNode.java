@@ -56,6 +56,7 @@ final class FakeNode implements Session, Gate {
     volatile Client client = Client.UNKNOWN;
 
     final List<Long> ages = new CopyOnWriteArrayList<>();
+    final List<String> waits = new CopyOnWriteArrayList<>();
     final List<Long> stripes = new CopyOnWriteArrayList<>();
     final List<String> refusedStreams = new CopyOnWriteArrayList<>();
     static final Schema SCHEMA = new Schema(
@@ -368,6 +369,21 @@ final class FakeNode implements Session, Gate {
     @Override
     public void noteAge(String stream, long ageMs) {
         ages.add(ageMs);
+    }
+
+    @Override
+    public void noteUpload(String stream, @Nullable ProducerNumber number, long tookMs) {
+        waits.add("upload " + stream);
+    }
+
+    @Override
+    public void noteArrivalStamps(String stream) {
+        waits.add("stamps " + stream);
+    }
+
+    @Override
+    public void noteShutOut() {
+        waits.add("shut out");
     }
 
     @Override

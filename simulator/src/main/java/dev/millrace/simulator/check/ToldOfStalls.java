@@ -5,6 +5,7 @@ import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.records.Notice;
 import dev.millrace.simulator.history.History;
+import dev.millrace.simulator.history.JoinSpec;
 import dev.millrace.simulator.history.Life;
 import dev.millrace.simulator.history.Session;
 import java.util.ArrayList;
@@ -16,6 +17,9 @@ import java.util.stream.Stream;
 final class ToldOfStalls implements Promise {
     /** A notice of a bend in time ends at a whole second. */
     private static final long ROUNDING_MS = 1000;
+
+    /** An alert is told only of one whose marks last longer than this. */
+    private static final long LONG_STALL_MS = 5000;
 
     @Override
     public void check(History history, Reference reference) {
@@ -47,7 +51,8 @@ final class ToldOfStalls implements Promise {
             Notice notice = heard.line().noticeFor(cursor.name()).orElse(null);
             if (notice != null) {
                 require(
-                        lives.stream().anyMatch(life -> hasCause(notice, life, history)),
+                        lives.stream()
+                                .anyMatch(life -> hasCause(notice, life, history) || isOfJoin(notice, life, history)),
                         () -> cursor.name() + " in " + session + " got " + notice + " with no cause");
                 untold.replaceAll(stall -> notice.covers(stall.from()) ? new Gap(notice.to(), stall.to()) : stall);
                 untold.removeIf(stall -> stall.from() >= stall.to());
@@ -74,12 +79,31 @@ final class ToldOfStalls implements Promise {
                         .map(delay -> delay.span()));
     }
 
+    /** The query joins a table which changed at the notice's end, while some stream or table was delayed. */
+    private static boolean isOfJoin(Notice notice, Life life, History history) {
+        long lastSecond = notice.to() - ROUNDING_MS;
+        return notice.cause() == Notice.Cause.DELAYED
+                && life.spec().join() != JoinSpec.NONE
+                && history.joinDelays.stream().anyMatch(joins -> joins.span().to() == notice.to())
+                && history.joinDelays.stream()
+                        .anyMatch(joins -> joins.span().from() <= notice.from()
+                                && notice.from() <= joins.span().to())
+                && history.delays.stream()
+                        .anyMatch(delay -> delay.span().from() < notice.to()
+                                && lastSecond < delay.span().to());
+    }
+
+    private static boolean endsLongStall(Notice notice, Life life, History history) {
+        long earlier = notice.to() - LONG_STALL_MS;
+        return notice.from() < earlier || history.isMarkedIn(life.spec().stream(), earlier - ROUNDING_MS, earlier);
+    }
+
     private static boolean hasCause(Notice notice, Life life, History history) {
         return switch (notice.cause()) {
             case LATE, REJECTED -> false;
             case LOST -> history.hasDoubtIn(notice.from(), notice.to());
             case DELAYED ->
-                life.spec().window() != null
+                (life.spec().window() != null || life.spec().alarm() != null || endsLongStall(notice, life, history))
                         && (history.isMarkedIn(life.spec().stream(), notice.from() - ROUNDING_MS, notice.from() + 1)
                                 || history.earlierDelays.stream()
                                         .anyMatch(earlier -> earlier.span().from() == notice.from()

@@ -127,6 +127,7 @@ public final class History {
     /** They cause notices, and no marks. */
     public final List<Change.DelaysLanded> landings = new ArrayList<>();
 
+    public final List<Change.JoinsDelayed> joinDelays = new ArrayList<>();
     public final List<Change.EarlierDelay> earlierDelays = new ArrayList<>();
 
     /** By name, as the ticks tell them. */

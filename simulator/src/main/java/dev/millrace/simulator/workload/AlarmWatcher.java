@@ -69,6 +69,8 @@ final class AlarmWatcher {
                 history.holdUps.add(holdUp);
             } else if (change instanceof Change.DelaysLanded landed) {
                 history.landings.add(landed);
+            } else if (change instanceof Change.JoinsDelayed joins) {
+                history.joinDelays.add(joins);
             } else if (change instanceof Change.EarlierDelay earlier) {
                 history.earlierDelays.add(earlier);
             } else if (change instanceof Change.RowsDelayed delayed) {

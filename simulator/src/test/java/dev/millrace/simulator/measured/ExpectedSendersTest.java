@@ -124,6 +124,7 @@ final class ExpectedSendersTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void neitherAnElectionNorARestartForgetsThatAProducerTakesTurns(boolean restarts) {
+        ward.checkingSnapshots();
         List<Host> nodes = List.of(ward.sick, ward.well);
         boolean[] isResting = {false};
         long[] turn = {0};
@@ -174,6 +175,36 @@ final class ExpectedSendersTest {
         ward.runFor(8_000);
 
         assertThat(ward.spells().delayedBefore()).isLessThan(wokeAt);
+    }
+
+    @Test
+    void aRequestThatAStartingNodeTookDoesNotSeemToHaveGoneElsewhere() {
+        ward.read(ward.sick, next());
+        ward.runFor(20_000);
+        ward.sick.machine().disk().setLatencyMicros(50_000, 1_000);
+        Object first = ward.sick.node();
+        ward.sick.machine().kill();
+        ward.desk.world.runUntil(() -> ward.sick.node() != null && ward.sick.node() != first, 30_000);
+        ward.read(ward.sick, next());
+        ward.runFor(15_000);
+
+        assertThat(ward.view().nextOffset(0)).isEqualTo(2);
+        assertThat(served()).hasSize(1);
+    }
+
+    @Test
+    void aProducerThatMovesToACrowdedNodeIsSeenToMove() {
+        for (int producer = 0; producer < 1_100; producer++) {
+            ward.read(ward.well, new ProducerNumber("meter" + producer, 0));
+            ward.runFor(2);
+        }
+        ward.gateway("gateway", () -> ward.sick.machine().isPaused() ? ward.well : ward.sick, 600, 1_000, 0);
+        ward.runFor(5_000);
+        long from = ward.now();
+        ward.sick.machine().pause();
+        ward.runFor(30_000);
+
+        assertThat(ward.spells().delayedBefore()).isLessThan(from + 10_000);
     }
 
     private void report(Rare sender) {

@@ -90,7 +90,7 @@ final class StallNoticesTest {
     }
 
     @Test
-    void itIsForWindowsOnArrivalAndThoseAboveThem() {
+    void itIsForAllOnArrivalAndThoseAboveThem() {
         stall();
         Notice direct = desk.notices("seconds").get(0);
 
@@ -101,7 +101,8 @@ final class StallNoticesTest {
 
         assertThat(Desk.only(ResultLine.StreamNotice.class, lines))
                 .containsExactly(
-                        new ResultLine.StreamNotice("s", direct, List.of("seconds", "sliding", "alert_sums")),
+                        new ResultLine.StreamNotice(
+                                "s", direct, List.of("alert", "over_alert", "seconds", "sliding", "alert_sums")),
                         new ResultLine.StreamNotice(
                                 "s",
                                 new Notice(Notice.Cause.DELAYED, direct.from(), direct.to() + 29_000, 0),

@@ -1,5 +1,6 @@
 package dev.millrace.simulator.measured;
 
+import static dev.millrace.simulator.measured.ReportedTimeFaultsTest.HISTORY;
 import static dev.millrace.simulator.measured.ReportedTimeFaultsTest.ON_CLOCK;
 import static dev.millrace.simulator.measured.ReportedTimeFaultsTest.ON_DATA;
 import static dev.millrace.simulator.measured.ReportedTimeFaultsTest.count;
@@ -8,8 +9,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.millrace.cluster.Node;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.view.Member;
+import dev.millrace.cluster.view.Tree;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.simulator.fleet.Host;
+import dev.millrace.simulator.world.Machine;
 import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -70,6 +73,26 @@ final class StuckRequestsTest {
         assertThat(ward.markedIn("arrival", from + 6_000, from + 55_000)).isZero();
         assertThat(ward.spells().holds().lastUntil()).isLessThan(from + 5_000);
         ward.runFor(250_000);
+        assertThat(ward.view().sendersOf(sick())).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 25000", "false, 320000"})
+    void norForLongIfItOnlySlowsDown(boolean isKilled, long leftByMs) {
+        ward = new Ward(3, NO_WATERMARK);
+        Supplier<Host> nodes = inTurn(0);
+        for (int request = 0; request < 50; request++) {
+            ward.read(nodes.get(), next());
+            ward.runFor(100);
+        }
+        ward.desk.world.every(6_000, () -> ward.read(ward.well, next()));
+        if (isKilled) {
+            ward.kill(ward.sick);
+        } else {
+            ward.sick.machine().pause();
+        }
+        ward.runFor(leftByMs);
+
         assertThat(ward.view().sendersOf(sick())).isEmpty();
     }
 
@@ -140,6 +163,29 @@ final class StuckRequestsTest {
                 .anyMatch(line -> ((ResultLine.StreamNotice) line).notice().covers(from + 100));
     }
 
+    @Test
+    void aVouchThatLayInARelayShowsNothingOfTheTimeSince() {
+        ward = new Ward(20, NO_WATERMARK);
+        Tree tree = ward.view().topology().tree();
+        Host child = ward.desk.fleet.hosts().stream()
+                .filter(host -> tree.parentOf(ward.view().member(host.address())) != null)
+                .findAny()
+                .orElseThrow();
+        Machine relay = ward.desk.world.machine(
+                tree.parentOf(ward.view().member(child.address())).address());
+        ward.desk.world.every(10, () -> ward.read(child, next()));
+        ward.runFor(3_000);
+        relay.pause();
+        ward.runFor(60);
+        child.machine().pause();
+        long from = ward.now();
+        ward.runFor(220);
+        relay.resume();
+        ward.runFor(2_000);
+
+        assertThat(ward.view().shortfalls().delays().get(0)).singleElement().matches(delay -> delay.from() < from + 80);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void theBacklogAfterALateFailoverIsMarked(boolean isDeclaredLost) {
@@ -164,7 +210,7 @@ final class StuckRequestsTest {
     @ParameterizedTest
     @CsvSource({"true, 8000", "false, 8000", "false, 45000", "false, 100000"})
     void aStallInAReplayOfSeveralProducersLeavesNoWindowShortAndUnmarked(boolean isOfAll, long frozenMs) {
-        ward = new Ward(3, ON_DATA);
+        ward = new Ward(3, ON_DATA).checkingSnapshots();
         long behindMs = 2 * 86_400_000;
         ward.gateway("first", () -> ward.well, 200_000, 1_000, behindMs);
         ward.gateway("second", () -> ward.sick, 200_000, 30, behindMs);
@@ -181,6 +227,24 @@ final class StuckRequestsTest {
         assertThat(ward.markedIn(
                         "measured", from + (frozenMs > 20_000 ? frozenMs + 15_000 : 0), from + frozenMs + 30_000))
                 .isZero();
+    }
+
+    @Test
+    void producersThatOnlyFollowEachOtherInAReplayGetNoMark() {
+        ward = new Ward(3, ON_DATA);
+        ward.send(() -> ward.sick, new ProducerNumber("first", 0), List.of(HISTORY), 60_000, () -> {});
+        ward.runFor(500);
+        for (int run = 0; run < 30; run++) {
+            List<Long> rows = List.of(HISTORY + 1_000L * run);
+            ward.send(() -> ward.well, new ProducerNumber("run" + run, 1), rows, 60_000, () -> {});
+            if (run == 5) {
+                ward.kill(ward.sick);
+            }
+            ward.runFor(1_000);
+        }
+
+        assertThat(ward.markedIn("measured", HISTORY, HISTORY + 30_000)).isZero();
+        assertThat(ward.view().watermarks(0).at(ward.view().time())).isEqualTo(HISTORY + 27_000);
     }
 
     /** Neither fresh stamps nor unbroken numbers show that a producer has no rows left, or that it took every reading. */

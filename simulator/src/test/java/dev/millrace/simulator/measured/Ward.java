@@ -38,7 +38,6 @@ final class Ward {
                 stream
                         + count("arrival", "TUMBLE(s, accepted_at, INTERVAL '1 s')")
                         + (stream.contains("WATERMARK") ? count("measured", "TUMBLE(s, ts, INTERVAL '1 s')") : ""));
-        Repeatable.watch(desk.fleet);
         String leader = desk.status().leader();
         List<Host> hosts = desk.fleet.hosts();
         firstLeader = hosts.stream()
@@ -50,6 +49,12 @@ final class Ward {
         well = others.get(0);
         sick = others.get(others.size() - 1);
         desk.world.runFor(1_000 - desk.now() % 1_000);
+    }
+
+    /** Also checks that voters which start from snapshots make the same ticks. That is too slow for runs of many minutes. */
+    Ward checkingSnapshots() {
+        Repeatable.watch(desk.fleet);
+        return this;
     }
 
     long now() {

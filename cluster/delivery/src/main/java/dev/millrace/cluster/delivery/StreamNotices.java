@@ -10,6 +10,7 @@ import dev.millrace.cluster.view.SourceReaders;
 import dev.millrace.cluster.view.Spread;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.WindowGrid;
+import dev.millrace.engine.time.rules.Level10;
 import dev.millrace.records.Notice;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -25,6 +26,7 @@ import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +43,9 @@ final class StreamNotices {
     private static final long WORK_A_TURN = 100_000;
 
     private static final long WORK_OF_A_PLAN = 20;
+
+    /** A delay reaches about 3 s past its last sign, so this is a stall of about 2 s. A shorter one only makes an alert a little late. */
+    private static final long LONG_DELAY_MS = 5_000;
 
     /** One life of a name. */
     private static final class Audience {
@@ -92,6 +97,9 @@ final class StreamNotices {
 
     /** By stream, the newest stretch of delay that has been told. */
     private final Map<Integer, Gap> lastDelays = new HashMap<>();
+
+    /** The same by table. */
+    private final Map<Integer, Gap> lastJoinDelays = new HashMap<>();
 
     /** The lives that have begun since the last line. What has been told already may reach their windows too. */
     private final List<Audience> newcomers = new ArrayList<>(0);
@@ -211,6 +219,12 @@ final class StreamNotices {
                     .filter(span -> last != null && span.from() < last.to())
                     .forEach(span -> tellDelay(streamId, span, some));
         });
+        lastJoinDelays.keySet().stream()
+                .sorted()
+                .forEach(tableId -> view.shortfalls()
+                        .joinDelays()
+                        .getOrDefault(tableId, List.of())
+                        .forEach(span -> tellJoinDelay(tableId, span, audience)));
         view.shortfalls().losses().stream()
                 .filter(loss -> loss.at() <= lastLossAt)
                 .forEach(loss -> tellLoss(loss, audience));
@@ -314,6 +328,7 @@ final class StreamNotices {
 
     private void tellNews() {
         List<Audience> everyone = view.shortfalls().delays().isEmpty()
+                        && view.shortfalls().joinDelays().isEmpty()
                         && view.shortfalls().losses().isEmpty()
                 ? List.of()
                 : everyone();
@@ -322,6 +337,10 @@ final class StreamNotices {
             untold(spans, lastDelays.put(streamId, spans.get(spans.size() - 1)))
                     .forEach(span -> tellDelay(streamId, span, audience));
         });
+        view.shortfalls()
+                .joinDelays()
+                .forEach((tableId, spans) -> untold(spans, lastJoinDelays.put(tableId, spans.get(spans.size() - 1)))
+                        .forEach(span -> tellJoinDelay(tableId, span, everyone)));
         for (Change.LossNamed loss : view.shortfalls().losses()) {
             if (loss.at() > lastLossAt) {
                 tellLoss(loss, everyone);
@@ -358,24 +377,44 @@ final class StreamNotices {
                 .toList();
     }
 
-    /** On measured time, each row that a stall made late has a notice of its own. And with no windows, a delayed row is only given later. */
+    /** On measured time, each row that a stall made late has a notice of its own, unless the cluster stamped it. */
     private void tellDelay(int streamId, Gap span, List<Audience> audience) {
-        tell(Notice.Cause.DELAYED, audience, () -> hitsOfDelay(streamId, span));
+        Gap whole = delaysOf(streamId).stream()
+                .filter(each -> each.from() <= span.from() && span.to() <= each.to())
+                .findAny()
+                .orElse(span);
+        tell(Notice.Cause.DELAYED, audience, () -> hitsOfDelay(streamId, span, whole));
     }
 
-    private Function<QueryInfo, Spread.@Nullable Hit> hitsOfDelay(int streamId, Gap span) {
-        Spread spread = new Spread(
-                view,
-                plans,
-                query -> query.registration().streamId() == streamId
-                                && query.measured() == null
-                                && Lives.ranIn(query, span)
-                        ? span
-                        : null);
+    /** With no window and no timer, a delayed row is only given later. But in a long delay, its subscriber must not think that nothing happens. */
+    private Function<QueryInfo, Spread.@Nullable Hit> hitsOfDelay(int streamId, Gap span, Gap whole) {
+        boolean tellsAll = view.follows(Level10.ALL_THAT_A_DELAY_MAY_CHANGE_IS_TOLD)
+                && whole.to() > view.rulesChangedAt(Level10.ALL_THAT_A_DELAY_MAY_CHANGE_IS_TOLD);
+        boolean movesStamps = view.spells(streamId).movesStampsIn(span.from(), span.to());
+        Predicate<QueryInfo> isDelayed =
+                query -> query.registration().streamId() == streamId && (query.measured() == null || movesStamps);
+        Spread spread =
+                new Spread(view, plans, query -> isDelayed.test(query) && Lives.ranIn(query, span) ? span : null);
+        Spread timed =
+                new Spread(view, plans, query -> isDelayed.test(query) && plans.timesArrivals(query) ? span : null);
+        boolean isLong = whole.to() - whole.from() > LONG_DELAY_MS;
+        Gap untold = span.from() - whole.from() > LONG_DELAY_MS ? span : whole;
+        Spread blind =
+                new Spread(view, plans, query -> isDelayed.test(query) && Lives.ranIn(query, untold) ? untold : null);
         return life -> {
             Spread.Hit hit = spread.in(life);
-            return hit != null && hit.isWindowed() ? hit : null;
+            if (hit == null || hit.isWindowed() || (tellsAll && timed.in(life) != null)) {
+                return hit;
+            }
+            return tellsAll && isLong ? blind.in(life) : null;
         };
+    }
+
+    private void tellJoinDelay(int tableId, Gap span, List<Audience> audience) {
+        tell(
+                Notice.Cause.DELAYED,
+                audience,
+                () -> new SourceReaders(view, plans).hitsOf(new Change.JoinsDelayed(tableId, span)));
     }
 
     /** When one shard goes on without some batches, only it knows when they were accepted. It tells its own queries exactly, but not what reaches onward. */

@@ -160,7 +160,7 @@ public final class Controllers implements Control {
 
     @Override
     public void decide(Consensus raft, long previousTime, long time, List<Decision> decisions) {
-        progress.review(previousTime, time, decisions::add);
+        progress.review(previousTime, time, Decision.ClocksAhead.in(decisions), decisions::add);
         holdMemory.pace(decisions::add);
         // A review must see what the previous one decided.
         if (clock.steadyMs() < reviewAtMs || view.time() < lastReviewTime || closesWindows(previousTime, time)) {

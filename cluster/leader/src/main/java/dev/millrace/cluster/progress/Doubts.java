@@ -22,10 +22,15 @@ import java.util.stream.Stream;
  */
 final class Doubts {
     /** A vouch is due every 50 ms, and has a little way to come. */
-    private static final long LEEWAY_MS = 70;
+    static final long LEEWAY_MS = 70;
 
     /** The node has then stood still for longer than results may take. */
     static final long STALLED_MS = 350;
+
+    /** After so long a gap, the vouches that come together may have lain in a relay, and show nothing of the time since they were made. */
+    private static final long RELAYED_GAP_MS = 2 * LEEWAY_MS;
+
+    private static final long TOGETHER_MS = 30;
 
     /** By now a stall has been called one. */
     private static final long LONGEST_MS = 800;
@@ -42,6 +47,9 @@ final class Doubts {
         final boolean isPresumed;
 
         long throughMs;
+
+        /** Until then, a vouch does not move {@link #throughMs}. */
+        long maybeOldUntilMs = Long.MIN_VALUE;
 
         Word(long heardAtMs, long throughMs, boolean hasRequestsWaiting, boolean isPresumed) {
             this.heardAtMs = heardAtMs;
@@ -75,7 +83,12 @@ final class Doubts {
     void onVouch(Vouch vouch) {
         long nowMs = clock.steadyMs();
         boolean hasRequests = vouch.overdueMs() > 0 || !vouch.newcomers().isEmpty();
-        words.put(vouch.memberId(), new Word(nowMs, nowMs - vouch.overdueMs(), hasRequests, false));
+        Word word = new Word(nowMs, nowMs - vouch.overdueMs(), hasRequests, false);
+        Word last = words.put(vouch.memberId(), word);
+        if (last != null && view.topology().tree().parentOf(view.member(vouch.memberId())) != null) {
+            word.maybeOldUntilMs = nowMs - last.heardAtMs > RELAYED_GAP_MS ? nowMs + TOGETHER_MS : last.maybeOldUntilMs;
+            word.throughMs = nowMs < word.maybeOldUntilMs ? Math.min(word.throughMs, last.throughMs) : word.throughMs;
+        }
     }
 
     /** For a new leader. The last one may itself be the node that has stalled. If it left a doubt in the log, that goes on. */
@@ -90,8 +103,8 @@ final class Doubts {
         }
     }
 
-    /** For each proposal, with how long the producers of silent members may have been waiting. */
-    void review(Signs signs, long producersMs, Consumer<Decision> decide) {
+    /** For each proposal, with how long rows may have been waiting by other evidence. */
+    void review(Signs signs, long otherMs, Consumer<Decision> decide) {
         long nowMs = clock.steadyMs();
         words.entrySet().removeIf(each -> !matters(view.member(each.getKey()), each.getValue()));
         for (int memberId : stalledAt(nowMs)) {
@@ -104,7 +117,7 @@ final class Doubts {
                 .removeIf(word -> nowMs - word.heardAtMs > (word.isPresumed && !isClear(word) ? LONGEST_MS : KEPT_MS));
         long doubtMs = words.values().stream()
                 .mapToLong(word -> Math.min(word.isPresumed ? KEPT_MS : LONGEST_MS, nowMs - word.throughMs) - LEEWAY_MS)
-                .reduce(Math.min(LONGEST_MS, producersMs) - LEEWAY_MS, Math::max);
+                .reduce(Math.min(LONGEST_MS, otherMs) - LEEWAY_MS, Math::max);
         if (doubtMs > 0) {
             decide.accept(new Decision.Doubt(doubtMs));
         }

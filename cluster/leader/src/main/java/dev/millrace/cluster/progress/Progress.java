@@ -21,6 +21,9 @@ public final class Progress {
     /** A leader that cannot commit goes on making ticks for a moment, so a stall is longer than the gap that it leaves. */
     private static final long STALLED_TICKS_MS = 400;
 
+    private static final long OTHERS_REPORT_WITHIN_MS = 700;
+
+    private final Clock clock;
     private final ClusterView view;
     private final Sightings sightings;
     private final Proofs proofs;
@@ -31,8 +34,17 @@ public final class Progress {
     private final Sickness sickness;
     private boolean isNewLeader;
 
+    /** At the last proposal, how far this node's wall clock was ahead of its steady one, and the voters' clocks of the tick. */
+    private long wallLeadMs;
+
+    private long votersLeadMs;
+
+    /** When this node's own clock last stepped forward. */
+    private long steppedAt;
+
     /** The view is the sequencer's own. */
     public Progress(Clock clock, Messenger messenger, ClusterView view, ProducerProgress producers) {
+        this.clock = clock;
         this.view = view;
         sightings = new Sightings(view, producers);
         proofs = new Proofs(view, producers);
@@ -75,9 +87,10 @@ public final class Progress {
         envelopes.forEach(waits::onSubmission);
     }
 
-    /** For each proposal. The previous tick's time is 0 if there was none. */
-    public void review(long previousTime, long time, Consumer<Decision> decide) {
+    /** For each proposal. The previous tick's time is 0 if there was none. See {@link Decision.ClocksAhead}. */
+    public void review(long previousTime, long time, long clocksAheadMs, Consumer<Decision> decide) {
         Signs signs = new Signs(view);
+        long stepDoubtMs = reviewSteps(previousTime, time, clocksAheadMs, signs);
         if (previousTime > 0) {
             long gapMs = time - previousTime;
             signs.addForAll(gapMs > STALLED_TICKS_MS ? Math.max(gapMs, Signs.STALL_MS) : gapMs);
@@ -89,12 +102,27 @@ public final class Progress {
         }
         isNewLeader = false;
         silences.review(time, signs, decide);
-        doubts.review(signs, silences.doubtMsAt(time), decide);
+        doubts.review(signs, Math.max(stepDoubtMs, silences.doubtMsAt(time)), decide);
         serving.review(time, decide);
         signs.decide(decide);
         waits.review(time, signs, decide);
         sightings.review(time);
         proofs.review(time);
+    }
+
+    /**
+     * The steady clock stops with a suspended machine, so a step forward of most voters' clocks cannot be told from a stall. This node sees its
+     * own step before the others report theirs. Returns how long windows must stay open for that.
+     */
+    private long reviewSteps(long previousTime, long time, long clocksAheadMs, Signs signs) {
+        long ownStepMs = clock.wallMs() - clock.steadyMs() - wallLeadMs;
+        wallLeadMs += ownStepMs;
+        if (!isNewLeader && previousTime > 0) {
+            steppedAt = ownStepMs > Patience.MOST_MS ? previousTime : steppedAt;
+            signs.addForAll(clocksAheadMs - votersLeadMs > Patience.MOST_MS ? Signs.STALL_MS : 0);
+        }
+        votersLeadMs = clocksAheadMs;
+        return time - steppedAt <= OTHERS_REPORT_WITHIN_MS ? time - steppedAt + Doubts.LEEWAY_MS : 0;
     }
 
     /** For the cluster's status. */

@@ -36,6 +36,11 @@ final class Serving {
 
         /** When a request of its own last came so late that it may have gone to the member first. */
         long heldUpAt;
+
+        /** When its two highest requests that have been seen were accepted. */
+        long highestAt;
+
+        long previousAt;
     }
 
     private final ClusterView view;
@@ -139,10 +144,16 @@ final class Serving {
         Sightings.Use use = sightings.useOf(sender, silent, silentSince);
         if (use.takesTurns()) {
             // Its next turn may be this member's, so a request elsewhere proves nothing beyond itself.
+            long highestAt = producers.highestAt(sender);
+            watch.previousAt = highestAt > watch.highestAt ? watch.highestAt : watch.previousAt;
+            watch.highestAt = highestAt;
             long roundMs = use.turnsMs() / Patience.TURNS_MISSED;
             watch.heldUpAt = Math.max(watch.heldUpAt, producers.heldUpAt(sender, roundMs + Patience.STALL_MS));
             long soundForMs = Math.max(2 * roundMs, hasEnded ? HoldRule.GRACE_MS : Patience.SERVES_FOR_MS);
-            return producers.highestAt(sender) > Math.max(silentSince, watch.heldUpAt) + soundForMs;
+            long troubledAt =
+                    hasEnded ? Math.min(watch.heldUpAt, silentSince + Patience.SERVES_FOR_MS) : watch.heldUpAt;
+            // The newest request shows whether the one before it was held up, but nothing yet shows that of itself.
+            return watch.previousAt > Math.max(silentSince, troubledAt) + soundForMs;
         }
         if ((hasEnded || time - silentSince > Patience.SERVES_FOR_MS)
                 && sightings.elsewhereAtAll(sender, silent) > Math.min(use.at(), silentSince)) {

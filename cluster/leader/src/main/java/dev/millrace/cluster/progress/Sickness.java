@@ -29,8 +29,8 @@ final class Sickness {
             if (view.stranded().stream().anyMatch(rows -> rows.memberId() == member.id())) {
                 problems.add("Results are marked, since rows may be waiting for " + member.address() + "."
                         + producersOf(member) + " Start it again, or declare it lost.");
-            } else if (silences.stateOf(member) == Silences.State.SILENT
-                    && !member.isLost()
+            } else if (silences.stateOf(member) != Silences.State.HEARD
+                    && !view.isDeclaredLost(member)
                     && !view.sendersOf(member).isEmpty()) {
                 problems.add("Results may wait for " + member.address() + ", which is silent." + producersOf(member));
             }

@@ -46,6 +46,18 @@ final class Signs {
         hasUnknownSenders |= overdueMs > Patience.LEAST_MS;
     }
 
+    /** For rows whose producers the leader cannot know. */
+    void addForUnknown(StreamInfo stream, long overdueMs) {
+        if (overdueMs > Patience.of(stream)) {
+            severities.merge(stream.id(), severityOf(overdueMs), BinaryOperator.maxBy(Comparator.naturalOrder()));
+            hasUnknownSenders = true;
+        }
+    }
+
+    private static Severity severityOf(long overdueMs) {
+        return overdueMs > Patience.MOST_MS ? Severity.STALLED : Severity.OVERDUE;
+    }
+
     void addOverdue(Member member, long overdueMs) {
         if (view.waitsOnlyForServingNodes()) {
             view.streamsServedBy(member).forEach(stream -> addOverdue(member, stream, overdueMs));
@@ -57,7 +69,7 @@ final class Signs {
     /** Each stream judges by its own patience. */
     void addOverdue(Member member, StreamInfo stream, long overdueMs) {
         if (overdueMs > Patience.of(stream)) {
-            add(member, stream, overdueMs > Patience.MOST_MS ? Severity.STALLED : Severity.OVERDUE);
+            add(member, stream, severityOf(overdueMs));
         }
     }
 

@@ -25,6 +25,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Watches for the delays that a node cannot report as signs: it has fallen silent, or only its reports get through. */
 final class Silences {
@@ -42,7 +43,9 @@ final class Silences {
     /** Once a sign is that of a stall, it can grow no stronger, and each repeat is work for every stream that it names. */
     private static final long REPEAT_GAP_MS = 250;
 
-    private record Untold(long forMs, long reportedAtMs) {}
+    /** @param streams those that a node which has yet to be admitted has named, or null if the rows may be for any */
+    private record Untold(
+            long forMs, long reportedAtMs, @Nullable List<StreamInfo> streams) {}
 
     private final Clock clock;
     private final Messenger messenger;
@@ -103,10 +106,23 @@ final class Silences {
             reportedAtMs.put(member.id(), clock.steadyMs());
         }
         if (report.untoldMs() > 0) {
-            untold.put(report.address(), new Untold(report.untoldMs(), clock.steadyMs()));
+            untold.put(report.address(), new Untold(report.untoldMs(), clock.steadyMs(), streamsNamedIn(report)));
         } else {
             untold.remove(report.address());
         }
+    }
+
+    private @Nullable List<StreamInfo> streamsNamedIn(NodeReport report) {
+        Set<Sender> named = report.sightings().stream()
+                .map(NodeReport.Sighting::sender)
+                .filter(Sender::isOfNameOnly)
+                .collect(Collectors.toSet());
+        return named.isEmpty() || !view.waitsOnlyForServingNodes()
+                ? null
+                : view.catalog().liveStreams().stream()
+                        .filter(stream ->
+                                named.contains(Sender.ofName(stream.name().key())))
+                        .toList();
     }
 
     /** For each proposal. */
@@ -296,6 +312,8 @@ final class Silences {
             }
             if (member != null && knowsStreamsOf(member, rows)) {
                 signs.addOverdue(member, overdueMs);
+            } else if (rows.streams != null) {
+                rows.streams.forEach(stream -> signs.addForUnknown(stream, overdueMs));
             } else {
                 signs.addForUnknown(overdueMs);
             }

@@ -72,7 +72,8 @@ public final class ArchivedState {
                 old.filedAudit(),
                 old.view().time(),
                 null,
-                old.settledAt()));
+                old.settledAt(),
+                old.currentProducers()));
     }
 
     private static SequencerState.Saved withTargets(SequencerState.Saved old, UnaryOperator<SinkTarget> targets) {
@@ -100,6 +101,7 @@ public final class ArchivedState {
                 old.filedAudit(),
                 old.committedTime(),
                 old.gathering(),
-                old.settledAt());
+                old.settledAt(),
+                old.currentProducers());
     }
 }

@@ -25,6 +25,7 @@ import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.cluster.view.Tick;
+import dev.millrace.engine.time.rules.Level10;
 import dev.millrace.engine.time.rules.Level9;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.Bytes;
@@ -351,6 +352,10 @@ public final class Sequencer implements Root {
         LevelRule.review(state.view(), environment.network().knowsOlderBuild(), decisions::add);
         if (outOfStep != null) {
             decisions.add(outOfStep);
+        }
+        if (shownMs - time > SteadiedClock.STEP_MS + state.view().tickPeriodMs()
+                && state.view().follows(Level10.STEPS_AHEAD_ARE_LOGGED)) {
+            decisions.add(new Decision.ClocksAhead(shownMs - time));
         }
         if (isFirstProposal && state.hasLostEnd() && lastTime() > 0) {
             decisions.add(new Decision.Make(new Change.TailLost(lastTime())));

@@ -21,6 +21,8 @@ import dev.millrace.cluster.sequencer.history.TickKeeper;
 import dev.millrace.cluster.sequencer.statements.Gathering;
 import dev.millrace.cluster.sequencer.statements.Instalments;
 import dev.millrace.cluster.sequencer.statements.Registry;
+import dev.millrace.cluster.sequencer.watermarks.CurrentProducers;
+import dev.millrace.cluster.sequencer.watermarks.DelayedJoins;
 import dev.millrace.cluster.sequencer.watermarks.HoldRule;
 import dev.millrace.cluster.sequencer.watermarks.Recovery;
 import dev.millrace.cluster.sequencer.watermarks.Sharing;
@@ -86,7 +88,8 @@ public final class SequencerState implements AgreedState {
             @Appended List<FiledPages.Place> filedAudit,
             @Appended long committedTime,
             @Appended Gathering.@Nullable Saved gathering,
-            @Appended long settledAt) {
+            @Appended long settledAt,
+            @Appended(omitsEmpty = true) List<CurrentProducers> currentProducers) {
         static final Codec<Saved> CODEC = Codec.of(Saved.class);
     }
 
@@ -103,6 +106,7 @@ public final class SequencerState implements AgreedState {
     private final DerivedRule derived = new DerivedRule(view, registry, this::make);
     private final BatchJudge judge = new BatchJudge(view, registry, producers, conditions, derived);
     private final HoldRule holdRule = new HoldRule(view, registry.watermarks(), producers::acceptedAt, this::make);
+    private final DelayedJoins delayedJoins = new DelayedJoins(view, registry.watermarks(), this::make);
     private final RejectionRule rejections = new RejectionRule(view, registry.watermarks(), this::make);
     private final LossRule lossRule = new LossRule(view, origins, registry, audit, this::make);
     private final Membership membership = new Membership(view, origins, this::make);
@@ -253,6 +257,7 @@ public final class SequencerState implements AgreedState {
         changes = new ArrayList<>();
         hasLostEnd = false;
         statements.beginTick(proposal.decisions());
+        registry.watermarks().beginTick(proposal.decisions());
         holdRule.apply(proposal, time);
         List<TickBatch> batches = new ArrayList<>();
         List<Tick.Receipt> receipts = new ArrayList<>();
@@ -316,6 +321,7 @@ public final class SequencerState implements AgreedState {
                 !batches.isEmpty(),
                 proposal.decisions(),
                 (envelope, outcome) -> receipts.add(receipt(envelope, outcome)));
+        delayedJoins.finishTick(batches, changes);
         Lookalikes.splitOff(changes, view, this::split);
         lossRule.nameLostEnd(proposal);
         proposal.decisions().forEach(decisions::accept);
@@ -357,7 +363,8 @@ public final class SequencerState implements AgreedState {
                 audit.filed().snapshot(),
                 lossRule.committedTime(),
                 statements.savedPieces(),
-                registry.settledAt());
+                registry.settledAt(),
+                registry.watermarks().currentProducers());
     }
 
     void restore(Saved saved) {
@@ -378,6 +385,7 @@ public final class SequencerState implements AgreedState {
         statements.restore(saved.instalments(), saved.gathering());
         hasLostEnd = saved.hasLostEnd();
         registry.watermarks().restoreSharing(saved.sharing());
+        registry.watermarks().restoreCurrentProducers(saved.currentProducers());
         registry.watermarks().sources().restore(saved.sources());
         registry.watermarks().recovery().restore(saved.recovery());
     }
@@ -550,6 +558,7 @@ public final class SequencerState implements AgreedState {
         // The rules of time and loss read these from the proposal, before its requests are judged.
         cases.ignore(Decision.OutOfStep.class);
         cases.ignore(Decision.Doubt.class);
+        cases.ignore(Decision.ClocksAhead.class);
         cases.ignore(Decision.ClocksSeemFast.class);
         cases.ignore(Decision.CutHold.class);
         cases.ignore(Decision.RowsAllowed.class);

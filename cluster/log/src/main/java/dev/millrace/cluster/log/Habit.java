@@ -8,17 +8,16 @@ import java.util.stream.Stream;
 
 /** When one sender's requests have come to this node, and so until when the next is expected. Names that end in Ms are on the steady clock. */
 final class Habit {
-    /** Requests that are further apart are no habit. It allows for a day of 25 hours. */
-    private static final long LONGEST_PERIOD_MS = 26 * 3_600_000;
-
     /** No sender has missed its turn sooner than this. */
     private static final long LEAST_TURN_MS = 1_000;
 
     private long heardAtMs;
+
+    /** The same by the log's time, as it was last worked out for the log. */
     private long heardAt;
 
-    /** The log's time when its last request was sent, or when this start of the node inherited it. */
-    private long seenAt;
+    /** When its last request was sent, or when this start of the node inherited it. */
+    private long seenAtMs;
 
     private boolean isInherited;
 
@@ -47,14 +46,13 @@ final class Habit {
     private long runPaceMs;
 
     Habit(long nowMs) {
-        firstAtMs = heardAtMs = dueByMs = pacedUntilMs = longestAtMs = nowMs;
+        firstAtMs = seenAtMs = heardAtMs = dueByMs = pacedUntilMs = longestAtMs = nowMs;
     }
 
     /** For a sender of the node's last start. One that kept a pace may have yet to find the node back. */
     static Habit inherited(Expectation logged, long nowMs, long time) {
         Habit habit = new Habit(nowMs);
         habit.isInherited = true;
-        habit.seenAt = time;
         habit.heardAt = logged.heardAt() == 0 ? time : logged.heardAt();
         habit.heardAtMs = nowMs - (time - habit.heardAt);
         habit.dueByMs = habit.heardAtMs + logged.dueBy() - logged.heardAt();
@@ -66,7 +64,7 @@ final class Habit {
     }
 
     /** See {@link TimedProducers#note}. */
-    void note(long nowMs, long time, long staleMs) {
+    void note(long nowMs, long staleMs) {
         long pauseMs = pauseUntil(nowMs);
         pacedUntilMs = Math.max(pacedUntilMs, nowMs + 2 * Math.min(pauseMs, longestPauseMs));
         if (pauseMs >= longestPauseMs || nowMs - longestAtMs > Patience.SERVES_FOR_MS) {
@@ -75,8 +73,7 @@ final class Habit {
         }
         dueByMs = Math.max(dueByMs, nowMs + 2 * pauseMs);
         heardAtMs = nowMs;
-        heardAt = time;
-        seenAt = Math.max(isInherited ? 0 : seenAt, time - staleMs);
+        seenAtMs = isInherited || pauseMs == 0 ? nowMs - staleMs : Math.max(seenAtMs, nowMs - staleMs);
         wasStale = staleMs > 0;
         isInherited = false;
     }
@@ -101,8 +98,7 @@ final class Habit {
     void expectRunAfter(Habit finished) {
         dueByMs = Math.max(dueByMs, finished.dueByMs());
         heardAtMs = Math.max(heardAtMs, finished.heardAtMs);
-        heardAt = Math.max(heardAt, finished.heardAt);
-        seenAt = Math.max(seenAt, finished.seenAt);
+        seenAtMs = Math.max(seenAtMs, finished.seenAtMs);
     }
 
     /** For a sender that came before this start of the node knew what its last had learnt. */
@@ -139,7 +135,9 @@ final class Habit {
         return nowMs <= Math.max(Math.max(dueByMs(), pacedUntilMs), heardAtMs + Patience.SERVES_FOR_MS);
     }
 
-    Stream<Sighting> sightingsOf(Sender sender, boolean takesTurns, long nowMs) {
+    /** The view may have been far behind when a request came, so it is dated by the log's time now. */
+    Stream<Sighting> sightingsOf(Sender sender, boolean takesTurns, long nowMs, long time) {
+        long seenAt = time - (nowMs - seenAtMs);
         Sighting last = new Sighting(sender, seenAt, isInherited);
         long roundMs = roundMs(takesTurns, nowMs);
         return roundMs == 0
@@ -147,7 +145,9 @@ final class Habit {
                 : Stream.of(last, new Sighting(sender, seenAt + Patience.TURNS_MISSED * roundMs, true));
     }
 
-    Expectation expectationOf(Sender sender, boolean takesTurns, long nowMs) {
+    Expectation expectationOf(Sender sender, boolean takesTurns, long nowMs, long time) {
+        long byNow = time - (nowMs - heardAtMs);
+        heardAt = Math.abs(byNow - heardAt) > LEAST_TURN_MS ? byNow : heardAt;
         long pacedMs = Math.max(pacedUntilMs, isRun() ? heardAtMs + 2 * runPaceMs : pacedUntilMs);
         boolean isPaced = nowMs <= pacedMs + LEAST_TURN_MS;
         long dueInMs = dueByMs() - heardAtMs;
@@ -163,6 +163,6 @@ final class Habit {
     }
 
     private long pauseUntil(long nowMs) {
-        return nowMs - heardAtMs > LONGEST_PERIOD_MS ? 0 : nowMs - heardAtMs;
+        return nowMs - heardAtMs > Patience.LONGEST_PERIOD_MS ? 0 : nowMs - heardAtMs;
     }
 }

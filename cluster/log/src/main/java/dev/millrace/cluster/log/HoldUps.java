@@ -4,21 +4,29 @@ import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.Slowest;
+import dev.millrace.cluster.ticks.NodeReport.Sighting;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.ticks.Vouch;
+import dev.millrace.cluster.view.Change;
+import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Patience;
 import dev.millrace.cluster.view.Stranded.Sender;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Submission;
+import dev.millrace.engine.time.rules.Level10;
 import dev.millrace.records.Ack;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.ProducerNumber;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -41,23 +49,33 @@ public final class HoldUps {
     private static final long[] SOME = {Sender.UNNAMED};
     private static final long[] NONE = {};
 
-    /** Whose rows a wait holds up. */
-    private record Scope(@Nullable Integer streamId, boolean isUnseen) {
+    private static final int MOST_NAMES = 64;
+
+    /** A stream's flag of {@link Change.StampedOnArrival} is renewed so often. */
+    private static final long STAMPS_TOLD_EVERY_MS = 30_000;
+
+    /**
+     * Whose rows a wait holds up.
+     *
+     * @param name only for rows that came before this node was admitted, when its view could not be trusted with that
+     */
+    private record Scope(
+            @Nullable Integer streamId, @Nullable String name, boolean isUnseen) {
         /** Rows are in hand, but their stream is not known. */
-        static final Scope ANY = new Scope(null, false);
+        static final Scope ANY = new Scope(null, null, false);
 
         /** No rows are in hand, but some may be waiting unread, for the streams that this node serves. */
-        static final Scope UNSEEN = new Scope(null, true);
+        static final Scope UNSEEN = new Scope(null, null, true);
 
-        static Scope of(@Nullable StreamInfo stream) {
-            return stream == null ? ANY : new Scope(stream.id(), false);
+        static Scope of(int streamId) {
+            return new Scope(streamId, null, false);
         }
     }
 
     /** What a sign is about, and whether it is of a stall. */
     private record Topic(Scope scope, boolean isStall) {}
 
-    private record Sign(Scope scope, boolean isStall, long madeAtMs) {}
+    private record Sign(Scope scope, boolean isStall, long madeAtMs, long retryAfterMs) {}
 
     private static final class Unanswered {
         final Scope scope;
@@ -68,6 +86,9 @@ public final class HoldUps {
 
         @Nullable
         ProducerNumber number;
+
+        @Nullable
+        String streamName;
 
         /** It may have lain unread since then. */
         long sentAtMs;
@@ -117,6 +138,8 @@ public final class HoldUps {
     /** Those that have no outcome yet, oldest first. */
     private final Deque<Sign> signsUnderWay = new ArrayDeque<>();
 
+    private final Set<String> namesBeforeAdmission = new HashSet<>();
+    private final Set<Integer> stampsBeingTold = new HashSet<>();
     private boolean isLookingUp;
 
     /** The leader then waits for the next vouch, even from a node that serves nobody. */
@@ -156,16 +179,8 @@ public final class HoldUps {
     }
 
     /** For each request that comes straight from a client. One that lay unread makes this node serve its producer only if it is no copy. */
-    public void onRequest(String streamName, @Nullable ProducerNumber number, CompletableFuture<Ack> reply) {
-        long staleMs = staleMsOf(number);
-        producers.note(streamName, number, staleMs);
-        if (number != null && staleMs > 0) {
-            loop.whenDone(reply, (ack, failure) -> {
-                if (ack != null && !ack.duplicate()) {
-                    producers.noteAsNew(streamName, number);
-                }
-            });
-        }
+    public void onRequest(String streamName, @Nullable ProducerNumber number) {
+        producers.note(streamName, number, staleMsOf(number));
     }
 
     private long staleMsOf(@Nullable ProducerNumber number) {
@@ -181,12 +196,50 @@ public final class HoldUps {
         watch(streamName, number, 0, CompletableFuture.failedFuture(failure));
     }
 
-    /** For a request whose sender says that the cluster has already held it up for this long. */
-    public void noteHeldUp(String streamName, long forMs) {
+    /** For rows that have waited so long at their writer. They may be the backlog of the stream's last delay. */
+    public void noteAge(String streamName, long ageMs) {
+        ClusterView view = ticks.view();
+        StreamInfo stream = view.catalog().findStream(streamName);
+        if (stream != null) {
+            long from = view.shortfalls()
+                    .backlogFrom(stream.id(), view.time() - ageMs)
+                    .orElse(view.time());
+            if (view.time() - from > Patience.STALL_MS) {
+                unmarked.add(stream.id(), null, clock.steadyMs() - (view.time() - from));
+                unmarked.tell();
+            }
+        }
+    }
+
+    /** For a request whose body has taken so long to come. It has waited for as long as this node read nothing, before its head or since. */
+    public void noteUpload(String streamName, @Nullable ProducerNumber number, long tookMs) {
         StreamInfo stream = ticks.view().catalog().findStream(streamName);
-        if (stream != null && forMs > Patience.STALL_MS) {
-            unmarked.add(stream.id(), null, clock.steadyMs() - forMs);
+        OptionalLong unreadFromMs = unmarked.unreadFromSince(clock.steadyMs() - tookMs);
+        if (stream != null && !stream.schema().isDerived() && unreadFromMs.isPresent()) {
+            unmarked.add(stream.id(), number, unreadFromMs.getAsLong());
             unmarked.tell();
+        }
+    }
+
+    /** For rows that this node has stamped itself, with their time of arrival. */
+    public void noteArrivalStamps(String streamName) {
+        ClusterView view = ticks.view();
+        StreamInfo stream = view.catalog().findStream(streamName);
+        if (stream == null
+                || stream.schema().watermark() == null
+                || !view.follows(Level10.ALL_THAT_A_DELAY_MAY_CHANGE_IS_TOLD)) {
+            return;
+        }
+        Change.StampedOnArrival last = view.spells(stream.id()).stampedOnArrival();
+        if ((last == null || view.time() - last.at() > STAMPS_TOLD_EVERY_MS) && stampsBeingTold.add(stream.id())) {
+            ticks.submit(new Submission.StampsOnArrival(stream.id()), outcome -> stampsBeingTold.remove(stream.id()));
+        }
+    }
+
+    /** A connection was closed unread for want of room. It may have been that of any producer which this node serves. */
+    public void onShutOut() {
+        if (mayHoldRows()) {
+            tell(new Topic(Scope.UNSEEN, true), 0);
         }
     }
 
@@ -230,8 +283,9 @@ public final class HoldUps {
         }
         long patienceMs = streamName == null ? Patience.leastIn(ticks.view().catalog()) : Patience.of(stream);
         boolean isDerived = stream != null && stream.schema().isDerived();
-        Unanswered request = new Unanswered(Scope.of(stream), isDerived, arrivalMs(), patienceMs, bodyBytes);
+        Unanswered request = new Unanswered(scopeOf(streamName, stream), isDerived, arrivalMs(), patienceMs, bodyBytes);
         request.number = number;
+        request.streamName = streamName;
         request.sentAtMs = unmarked.earliestSendingOf(request.sinceMs);
         if (clock.steadyMs() - request.sentAtMs > request.stallMs) {
             noteWait(request);
@@ -243,11 +297,58 @@ public final class HoldUps {
         follow(request, reply);
     }
 
+    private Scope scopeOf(@Nullable String name, @Nullable StreamInfo stream) {
+        if (name != null
+                && ticks.self() == null
+                && (namesBeforeAdmission.contains(name) || namesBeforeAdmission.size() < MOST_NAMES)) {
+            namesBeforeAdmission.add(name);
+            return new Scope(stream == null ? null : stream.id(), name, false);
+        }
+        return stream == null ? Scope.ANY : Scope.of(stream.id());
+    }
+
+    /** For the reports of a node that has yet to be admitted: the streams whose rows wait in it. It is empty if some may be for any. */
+    public List<Sighting> namedBeforeAdmission() {
+        List<Scope> scopes = Stream.concat(
+                        signsUnderWay.stream().map(Sign::scope),
+                        unanswered.stream().map(request -> request.scope))
+                .distinct()
+                .toList();
+        return scopes.stream().anyMatch(scope -> scope.name == null)
+                ? List.of()
+                : scopes.stream()
+                        .map(scope -> new Sighting(Sender.ofName(Objects.requireNonNull(scope.name)), 0, true))
+                        .toList();
+    }
+
+    /** A sign that has only a name waits for this node's admission, for as long as a submission would. */
+    private void reviewNamedSigns(long nowMs) {
+        boolean isAdmitted = ticks.self() != null;
+        List<Sign> due = signsUnderWay.stream()
+                .filter(sign ->
+                        sign.scope.name != null && (isAdmitted || nowMs - sign.madeAtMs > Ticks.SUBMIT_WITHIN_MS))
+                .toList();
+        signsUnderWay.removeAll(due);
+        if (isAdmitted) {
+            due.forEach(sign -> tell(new Topic(sign.scope, sign.isStall), sign.retryAfterMs));
+            namesBeforeAdmission.clear();
+        }
+    }
+
     /** For a request that has waited through this node's own stall. The voters get its number with the wait, and mark the windows unless it is a copy. */
     private void leaveToVoters(Unanswered request) {
         if (mayBeStaleCopy(request.number)) {
             noteWait(request);
             request.countsFromMs = request.isWaitNoted ? clock.steadyMs() : request.countsFromMs;
+        }
+    }
+
+    private void noteLateAck(Unanswered request) {
+        if (request.streamName != null
+                && request.number != null
+                && request.number.goesByNumber()
+                && !request.number.statesEnd()) {
+            producers.noteAsNew(request.streamName, request.number);
         }
     }
 
@@ -278,6 +379,11 @@ public final class HoldUps {
             request.isOver = true;
             while (!unanswered.isEmpty() && unanswered.element().isOver) {
                 unanswered.remove();
+            }
+            if (done instanceof Ack ack
+                    && !ack.duplicate()
+                    && clock.steadyMs() - request.sentAtMs > Patience.STALL_MS) {
+                noteLateAck(request);
             }
             MillraceException refusal = ourRefusalIn(failure);
             if (refusal != null && hasJustStoodStill(clock.steadyMs())) {
@@ -315,7 +421,7 @@ public final class HoldUps {
 
     /** The stream's hold has just saved a request from being late, so more may follow. */
     void onCatchingUp(int streamId) {
-        tell(new Topic(new Scope(streamId, false), false), 0);
+        tell(new Topic(Scope.of(streamId), false), 0);
     }
 
     /** A node that has yet to join cannot tell which stream a name means. */
@@ -344,7 +450,7 @@ public final class HoldUps {
     private void onRefusal(Scope scope, MillraceException refusal) {
         if (scope.equals(Scope.ANY) && refusal.code().httpStatus() == 429 && !namedInBodies.isEmpty()) {
             // One such producer that sends too much must not mark the streams that none writes to.
-            namedInBodies.forEach(each -> tell(new Topic(new Scope(each, false), true), refusal.retryAfterMs()));
+            namedInBodies.forEach(each -> tell(new Topic(Scope.of(each), true), refusal.retryAfterMs()));
         } else {
             tell(new Topic(scope, true), refusal.retryAfterMs());
         }
@@ -388,6 +494,9 @@ public final class HoldUps {
         slowest.note("pause", clock.wallMs() - pauseMs, pauseMs);
         checkedAtMs = nowMs;
         unanswered.removeIf(request -> request.isOver);
+        if (!namesBeforeAdmission.isEmpty()) {
+            reviewNamedSigns(nowMs);
+        }
         overdueAt(nowMs)
                 .filter(request -> nowMs - request.countsFromMs > Math.min(request.patienceMs, request.stallMs))
                 .toList()
@@ -437,15 +546,23 @@ public final class HoldUps {
     }
 
     private void tell(Topic topic, long retryAfterMs) {
+        String name = topic.scope.name;
+        if (name != null && ticks.self() != null) {
+            Optional.ofNullable(ticks.view().catalog().findStream(name))
+                    .ifPresent(stream -> tell(new Topic(Scope.of(stream.id()), topic.isStall), retryAfterMs));
+            return;
+        }
         long nowMs = clock.steadyMs();
         long throughMs = nowMs + retryAfterMs;
         Long told = toldThroughMs.get(topic);
         if (told == null || throughMs >= told + TELLING_GAP_MS) {
             toldThroughMs.put(topic, throughMs);
             boolean wasReported = hasStallForReports();
-            Sign sign = new Sign(topic.scope, topic.isStall, nowMs);
+            Sign sign = new Sign(topic.scope, topic.isStall, nowMs, retryAfterMs);
             signsUnderWay.add(sign);
-            ticks.submit(submissionOf(topic, retryAfterMs), outcome -> signsUnderWay.remove(sign));
+            if (name == null) {
+                ticks.submit(submissionOf(topic, retryAfterMs), outcome -> signsUnderWay.remove(sign));
+            }
             if (!wasReported && hasStallForReports()) {
                 ticks.reportSoon();
             }

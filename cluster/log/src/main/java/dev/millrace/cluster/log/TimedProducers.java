@@ -88,7 +88,7 @@ public final class TimedProducers {
         }
     }
 
-    /** For a request that was noted as stale, and has turned out to be no copy. */
+    /** For a request that has entered the log from here long after it was sent. Otherwise it would seem to have gone elsewhere. */
     void noteAsNew(String streamName, ProducerNumber number) {
         noteIfKnown(streamName, Sender.producerOf(number), 0);
     }
@@ -135,10 +135,13 @@ public final class TimedProducers {
         } else if (runs != null && runs.previous == habit) {
             runs.last.followNobody();
         }
-        // A node that gets no ticks goes on by its own clock.
-        long time = view.time() + (ticks.silenceMs() > Patience.STALL_MS ? ticks.silenceMs() : 0);
-        habit.note(nowMs, time, staleMs);
+        habit.note(nowMs, staleMs);
         return true;
+    }
+
+    /** A node that gets no ticks goes on by its own clock. */
+    private long logTime() {
+        return view.time() + (ticks.silenceMs() > Patience.STALL_MS ? ticks.silenceMs() : 0);
     }
 
     private Habit begin(Sender sender, @Nullable Runs runs, long nowMs) {
@@ -196,22 +199,20 @@ public final class TimedProducers {
         return !unresolvedAtMs.isEmpty();
     }
 
-    /** For a report. The member is this node, once it is admitted. */
-    public List<Sighting> expected(@Nullable Member self) {
+    /** For a report, once this node is admitted. */
+    public List<Sighting> expected(Member self) {
         long nowMs = clock.steadyMs();
         inherit();
-        if (self != null) {
-            drainsSinceMs = self.standing() == Member.Standing.DRAINING
-                    ? OptionalLong.of(drainsSinceMs.orElse(nowMs))
-                    : OptionalLong.empty();
-        }
+        drainsSinceMs = self.standing() == Member.Standing.DRAINING
+                ? OptionalLong.of(drainsSinceMs.orElse(nowMs))
+                : OptionalLong.empty();
         resolveNames();
         return habits.entrySet().stream()
                 .filter(each -> each.getValue().isExpectedAt(nowMs)
                         && view.catalog().isLive(each.getKey().streamId()))
                 .flatMap(each -> each.getValue()
                         .sightingsOf(
-                                each.getKey(), turns.areTakenBy(each.getKey().producer()), nowMs))
+                                each.getKey(), turns.areTakenBy(each.getKey().producer()), nowMs, logTime()))
                 .toList();
     }
 
@@ -231,7 +232,8 @@ public final class TimedProducers {
                         .expectationOf(
                                 each.getKey(),
                                 turns.areLastinglyTakenBy(each.getKey().producer(), nowMs),
-                                nowMs))
+                                nowMs,
+                                logTime()))
                 .filter(newer -> !view.expectationOf(self, newer.sender()).standsFor(newer))
                 .limit(MOST_NAMED)
                 .toList();

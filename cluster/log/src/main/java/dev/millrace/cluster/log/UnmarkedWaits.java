@@ -7,11 +7,14 @@ import dev.millrace.cluster.view.Outcome;
 import dev.millrace.cluster.view.Patience;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.engine.time.Gap;
+import dev.millrace.records.Limits;
 import dev.millrace.records.ProducerNumber;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -23,15 +26,19 @@ import org.jspecify.annotations.Nullable;
 final class UnmarkedWaits {
     private static final int MOST_NUMBERS = 4096;
 
-    /** Its span is on the steady clock. With no numbers, it cannot turn out to have been only of copies. */
-    private record Wait(Gap span, Set<ProducerNumber> numbers) {
+    /**
+     * Its times are on the steady clock. With no numbers, it cannot turn out to have been only of copies.
+     *
+     * @param readAtMs a request that was in the log by then did not get there from this node
+     */
+    private record Wait(Gap span, long readAtMs, Set<ProducerNumber> numbers) {
         Wait joinedWith(Wait other) {
             if (numbers.isEmpty() || other.numbers.isEmpty() || numbers.size() + other.numbers.size() > MOST_NUMBERS) {
                 numbers.clear();
             } else {
                 numbers.addAll(other.numbers);
             }
-            return new Wait(span.joinedWith(other.span), numbers);
+            return new Wait(span.joinedWith(other.span), Math.min(readAtMs, other.readAtMs), numbers);
         }
     }
 
@@ -42,6 +49,11 @@ final class UnmarkedWaits {
     private final Map<Integer, Wait> untold = new TreeMap<>();
 
     private final Set<Integer> beingTold = new HashSet<>();
+
+    /** By producer, the requests for any stream whose waits had begun when the first of them was read. Never iterated. */
+    private final Map<String, Set<ProducerNumber>> waitedTogether = new HashMap<>();
+
+    private long firstReadAtMs = Long.MIN_VALUE;
 
     /** The last stretch in which this node read no requests, on the steady clock. */
     private Gap unread = new Gap(Long.MIN_VALUE, Long.MIN_VALUE);
@@ -84,13 +96,28 @@ final class UnmarkedWaits {
         return arrivalMs <= unread.to() + Patience.STALL_MS ? Math.min(arrivalMs, unread.from()) : arrivalMs;
     }
 
-    /** Rows of the stream have waited from then until now. */
+    /** The start of the last stretch in which this node read nothing, unless that was well over by then. */
+    OptionalLong unreadFromSince(long sinceMs) {
+        return sinceMs <= unread.to() + Patience.STALL_MS ? OptionalLong.of(unread.from()) : OptionalLong.empty();
+    }
+
+    /** Rows of the stream have waited from then until now. The voters judge a request by the one before it, so they are told if that waited too. */
     void add(int streamId, @Nullable ProducerNumber number, long fromMs) {
-        Set<ProducerNumber> numbers = new LinkedHashSet<>();
+        long nowMs = clock.steadyMs();
+        Wait wait = new Wait(new Gap(fromMs, nowMs), nowMs, new LinkedHashSet<>());
         if (number != null && number.goesByNumber()) {
-            numbers.add(new ProducerNumber(number.producerId(), number.sequence()));
+            if (fromMs > firstReadAtMs || waitedTogether.size() >= MOST_NUMBERS) {
+                firstReadAtMs = nowMs;
+                waitedTogether.clear();
+            }
+            Set<ProducerNumber> own = waitedTogether.computeIfAbsent(number.producerId(), id -> new LinkedHashSet<>());
+            if (own.size() >= Limits.REMEMBERED_SEQUENCES) {
+                own.remove(own.iterator().next());
+            }
+            own.add(new ProducerNumber(number.producerId(), number.sequence()));
+            wait = new Wait(wait.span, firstReadAtMs, new LinkedHashSet<>(own));
         }
-        untold.merge(streamId, new Wait(new Gap(fromMs, clock.steadyMs()), numbers), Wait::joinedWith);
+        untold.merge(streamId, wait, Wait::joinedWith);
     }
 
     /** It goes ahead of the rows. What a node has to tell while it is cut off is sent again until it is back. */
@@ -116,12 +143,15 @@ final class UnmarkedWaits {
                 && view.shortfalls().delays().getOrDefault(streamId, List.of()).stream()
                         .noneMatch(told -> told.from() <= overdueAt && waited.to() < told.to())) {
             beingTold.add(streamId);
-            ticks.submit(new Submission.LandingLate(streamId, waited, List.copyOf(wait.numbers)), outcome -> {
-                beingTold.remove(streamId);
-                if (outcome instanceof Outcome.Unknown) {
-                    untold.merge(streamId, wait, Wait::joinedWith);
-                }
-            });
+            ticks.submit(
+                    new Submission.LandingLate(
+                            streamId, new Gap(waited.from(), wait.readAtMs + toLogTime), List.copyOf(wait.numbers)),
+                    outcome -> {
+                        beingTold.remove(streamId);
+                        if (outcome instanceof Outcome.Unknown) {
+                            untold.merge(streamId, wait, Wait::joinedWith);
+                        }
+                    });
         }
     }
 }

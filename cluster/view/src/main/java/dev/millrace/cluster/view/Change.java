@@ -130,7 +130,9 @@ public sealed interface Change
                 Change.PointsContinued,
                 Change.QueriesBackdated,
                 Change.ExpectationsChanged,
-                Change.SenderFinished {
+                Change.SenderFinished,
+                Change.StampedOnArrival,
+                Change.JoinsDelayed {
     /** Up to the tick with this time, the log is judged by the edition before. In a new cluster that is the first tick. */
     interface NewRules {
         Edition edition();
@@ -248,6 +250,12 @@ public sealed interface Change
 
     /** From level 10. The producer has said that it has sent all its rows, so no member serves it. */
     record SenderFinished(Stranded.Sender sender) implements Change {}
+
+    /** From level 10. Through this span the cluster is taken to stamp some of the stream's rows itself, as it last did at this time. */
+    record StampedOnArrival(int streamId, long at, Gap span) implements Change {}
+
+    /** From level 10. The table changed while it, or a stream that joins it, was delayed. So rows of this span may have met the wrong version. */
+    record JoinsDelayed(int tableId, Gap span) implements Change {}
 
     /** Only in a snapshot. These queries were created after such rows. */
     record RowsMissed(long[] queryIds, List<MissedRows.Stretch> stamps) implements Change {}

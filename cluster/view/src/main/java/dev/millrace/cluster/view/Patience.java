@@ -23,6 +23,9 @@ public final class Patience {
     /** A node serves a producer for at least this long after a request, unless the producer is heard elsewhere. */
     public static final long SERVES_FOR_MS = 5 * 60_000;
 
+    /** Requests that are further apart are no habit. It allows for a day of 25 hours. */
+    public static final long LONGEST_PERIOD_MS = 26 * 3_600_000;
+
     /** A balancer that picks a node at random seldom passes one over for this many times as long as it has before. */
     public static final int TURNS_MISSED = 8;
 

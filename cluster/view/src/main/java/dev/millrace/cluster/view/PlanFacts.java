@@ -11,14 +11,22 @@ public final class PlanFacts {
     private final Long2ObjectMap<Set<String>> tables = new Long2ObjectOpenHashMap<>();
     private final Long2ObjectMap<Doubt> doubts = new Long2ObjectOpenHashMap<>();
 
+    private final Long2ObjectMap<Boolean> timers = new Long2ObjectOpenHashMap<>();
+
     /** How many it has had to work out. */
     public int count() {
-        return tables.size() + doubts.size();
+        return tables.size() + doubts.size() + timers.size();
     }
 
     Set<String> tablesOf(QueryInfo query) {
         return tables.computeIfAbsent(
                 query.id(), id -> Joins.tablesOf(query.registration().wholePlan()));
+    }
+
+    /** See {@link dev.millrace.engine.RegisteredQuery#timesArrivals}. */
+    public boolean timesArrivals(QueryInfo query) {
+        return query.registration().isAlarm()
+                && timers.computeIfAbsent(query.id(), id -> query.registration().timesArrivals());
     }
 
     public Doubt doubtOf(QueryInfo query) {

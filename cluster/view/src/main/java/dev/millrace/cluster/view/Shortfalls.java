@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -27,6 +28,9 @@ public final class Shortfalls implements ViewPart {
     /** By stream, in order. No two touch. */
     private final Map<Integer, List<Gap>> delays = new TreeMap<>();
 
+    /** The same by table. See {@link Change.JoinsDelayed}. */
+    private final Map<Integer, List<Gap>> joinDelays = new TreeMap<>();
+
     private final List<Change.LossNamed> losses = new ArrayList<>();
     /** A {@link WatermarkTrail} forgets these as it is thinned. */
     private final Map<Moment, Change.WatermarkMoved> watermarks = new LinkedHashMap<>();
@@ -42,17 +46,21 @@ public final class Shortfalls implements ViewPart {
         return Collections.unmodifiableMap(delays);
     }
 
+    /** By table, the stretches in which rows may have joined the wrong version of it, oldest first. To be read only. */
+    public Map<Integer, List<Gap>> joinDelays() {
+        return Collections.unmodifiableMap(joinDelays);
+    }
+
     /**
-     * Whether rows that have waited at their writer since this time are a backlog of the stream's last delay. Each such request lengthens that
-     * delay, so without a bound a writer that is always behind would keep it going for good.
+     * For rows that have waited at their writer since this time: since when the stream's last delay may have held them up, if they are its backlog.
+     * Each such request lengthens that delay, so without a bound a writer that is always behind would keep it going for good. None moves its start.
      */
-    public boolean isBacklog(int streamId, long waitingSince) {
+    public OptionalLong backlogFrom(int streamId, long waitingSince) {
         List<Gap> spans = delays.getOrDefault(streamId, List.of());
-        if (spans.isEmpty()) {
-            return false;
-        }
-        Gap last = spans.get(spans.size() - 1);
-        return waitingSince < Math.min(last.to(), last.from() + Patience.LONGEST_BACKLOG_MS);
+        Gap last = spans.isEmpty() ? new Gap(0, 0) : spans.get(spans.size() - 1);
+        return !spans.isEmpty() && waitingSince < Math.min(last.to(), last.from() + Patience.LONGEST_BACKLOG_MS)
+                ? OptionalLong.of(Math.max(waitingSince, last.from() + Patience.STALL_MS))
+                : OptionalLong.empty();
     }
 
     /** Oldest first, and without their batches. */
@@ -123,6 +131,7 @@ public final class Shortfalls implements ViewPart {
     public void declare(Cases<Change> changes) {
         changes.on(Change.RowsDelayed.class, delayed -> add(delayed.streamId(), delayed.span()));
         changes.on(Change.EarlierDelay.class, this::addIfLive);
+        changes.on(Change.JoinsDelayed.class, joins -> add(joinDelays, joins.tableId(), joins.span()));
         changes.on(Change.TimeSkipped.class, skipped -> addToAll(skipped.gap()));
         changes.on(Change.TimeBent.class, bent -> addToAll(bent.span()));
         changes.on(Change.LossNamed.class, this::add);
@@ -153,7 +162,11 @@ public final class Shortfalls implements ViewPart {
     }
 
     private void add(int streamId, Gap span) {
-        List<Gap> spans = delays.computeIfAbsent(streamId, id -> new ArrayList<>());
+        add(delays, streamId, span);
+    }
+
+    private void add(Map<Integer, List<Gap>> kind, int streamId, Gap span) {
+        List<Gap> spans = kind.computeIfAbsent(streamId, id -> new ArrayList<>());
         Gap last = spans.isEmpty() ? null : spans.get(spans.size() - 1);
         if (last != null && last.from() <= span.from() && span.to() <= last.to()) {
             return;
@@ -201,6 +214,7 @@ public final class Shortfalls implements ViewPart {
 
     void forget(int streamId) {
         delays.remove(streamId);
+        joinDelays.remove(streamId);
         watermarks.keySet().removeIf(moment -> moment.streamId == streamId);
     }
 
@@ -210,6 +224,8 @@ public final class Shortfalls implements ViewPart {
         List<Change.RowsDelayed> all = new ArrayList<>();
         delays.forEach((streamId, spans) -> spans.forEach(span -> all.add(new Change.RowsDelayed(streamId, span))));
         changes.add(new Change.DelaysKept(all));
+        joinDelays.forEach(
+                (tableId, spans) -> spans.forEach(span -> changes.add(new Change.JoinsDelayed(tableId, span))));
         if (view.follows(Level8.WATERMARKS_ARE_KEPT_AT_LOSSES) && !losses.isEmpty()) {
             changes.add(new Change.WatermarksAtLosses(List.copyOf(watermarks.values())));
         }
@@ -218,6 +234,7 @@ public final class Shortfalls implements ViewPart {
     @Override
     public void clear() {
         delays.clear();
+        joinDelays.clear();
         losses.clear();
         watermarks.clear();
         version++;

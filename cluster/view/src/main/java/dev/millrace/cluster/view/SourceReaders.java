@@ -28,6 +28,26 @@ public final class SourceReaders {
         };
     }
 
+    /** What each query may have joined wrongly, itself or through its inputs. It is for one state of the catalog. */
+    public Function<QueryInfo, Spread.@Nullable Hit> hitsOf(Change.JoinsDelayed delay) {
+        Gap span = delay.span();
+        Change.SourceLost ofTable = new Change.SourceLost(delay.tableId(), span);
+        Spread spread = new Spread(
+                view,
+                plans,
+                query -> Lives.ranIn(query, span) && joinsSourceOf(query, ofTable, view.catalog(), plans)
+                        ? new Gap(
+                                Math.min(
+                                        span.from(),
+                                        view.shortfalls().stampsOf(query, span).from()),
+                                span.to())
+                        : null);
+        return life -> {
+            Spread.Hit hit = spread.in(life);
+            return hit == null ? null : new Spread.Hit(delay.tableId(), hit.stamps(), hit.isWindowed(), hit.onward());
+        };
+    }
+
     /** Whether the query itself lacks the rows. */
     static boolean wouldHaveRead(QueryInfo query, Change.SourceLost loss, Catalog catalog, PlanFacts plans) {
         return lifeThatMissed(query, loss, catalog, plans) != null;

@@ -26,6 +26,7 @@ public final class Spells {
     private final Holds timerMarks = new Holds();
     private @Nullable Gap lastDelay;
     private Change.@Nullable HoldOwed owed;
+    private Change.@Nullable StampedOnArrival stampedOnArrival;
     private long onTimeAt;
 
     /** Oldest first, from the last one before the cut. */
@@ -91,6 +92,18 @@ public final class Spells {
         return lastDelay == null ? 0 : lastDelay.from();
     }
 
+    /** Null if the cluster has never stamped the stream's rows. */
+    public Change.@Nullable StampedOnArrival stampedOnArrival() {
+        return stampedOnArrival;
+    }
+
+    /** Whether a delay through this span moves rows on measured time too, since their stamps are times of arrival. */
+    public boolean movesStampsIn(long from, long to) {
+        return stampedOnArrival != null
+                && stampedOnArrival.span().from() < to
+                && from < stampedOnArrival.span().to();
+    }
+
     /** Only for replaying a log of release 0.3.0. */
     public Lateness lateness() {
         return lateness;
@@ -128,6 +141,10 @@ public final class Spells {
 
     void apply(Change.HoldOwed change) {
         owed = change;
+    }
+
+    void apply(Change.StampedOnArrival change) {
+        stampedOnArrival = change;
     }
 
     void apply(Change.RowOnTime row) {
@@ -185,6 +202,9 @@ public final class Spells {
         }
         if (owed != null) {
             changes.add(owed);
+        }
+        if (stampedOnArrival != null) {
+            changes.add(stampedOnArrival);
         }
         if (onTimeAt > 0) {
             changes.add(new Change.RowOnTime(streamId, onTimeAt));

@@ -2,6 +2,7 @@ package dev.millrace.cluster.view;
 
 import dev.millrace.records.ProducerNumber;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,15 @@ public record Stranded(int memberId, long anyStreamUntil, List<Sender> senders) 
 
         public static long producerOf(@Nullable ProducerNumber number) {
             return number == null || !number.goesByNumber() ? UNNAMED : ProducerNumber.hashOf(number.producerId());
+        }
+
+        /** Only for the reports of a node that has yet to be admitted, and so cannot tell which stream a name means. */
+        public static Sender ofName(String streamName) {
+            return new Sender(-1, ProducerNumber.hashOf(streamName.toLowerCase(Locale.ROOT)));
+        }
+
+        public boolean isOfNameOnly() {
+            return streamId < 0;
         }
 
         public static Sender anyOf(int streamId) {

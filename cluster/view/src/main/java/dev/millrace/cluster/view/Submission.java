@@ -52,7 +52,8 @@ public sealed interface Submission
                 Submission.UpdatingBatch,
                 Submission.MoveWatch,
                 Submission.MoveBranches,
-                Submission.Expects {
+                Submission.Expects,
+                Submission.StampsOnArrival {
     /** Changes nothing. Its receipt is a tick that was committed after it was made. */
     record Barrier() implements Submission {}
 
@@ -155,6 +156,9 @@ public sealed interface Submission
 
     /** From level 10. Makes a {@link Change.ExpectationsChanged}. */
     record Expects(int memberId, List<Expectation> expectations) implements Submission {}
+
+    /** From level 10. Makes a {@link Change.StampedOnArrival}. */
+    record StampsOnArrival(int streamId) implements Submission {}
 
     /** Only in logs of release 0.3.0. See {@link Lateness}. */
     record LateAsUsual(int streamId, long bands) implements Submission {}

@@ -59,6 +59,8 @@ final class TimePart implements ViewPart {
         changes.on(
                 Change.RowsDelayed.class,
                 delayed -> spellsOf(delayed.streamId()).apply(delayed));
+        changes.on(
+                Change.StampedOnArrival.class, rows -> spellsOf(rows.streamId()).apply(rows));
         changes.on(Change.RowOnTime.class, row -> spellsOf(row.streamId()).apply(row));
         changes.on(
                 Change.LatenessChanged.class,

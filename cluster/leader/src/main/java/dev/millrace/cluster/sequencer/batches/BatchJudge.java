@@ -5,6 +5,7 @@ import dev.millrace.cluster.sequencer.statements.Registry;
 import dev.millrace.cluster.sequencer.watermarks.StatedSources;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Outcome;
+import dev.millrace.cluster.view.Stranded.Sender;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.cluster.view.TickBatch;
@@ -145,7 +146,8 @@ public final class BatchJudge {
                                 && request.number().condition() instanceof Condition.StampedPoints stamped
                         ? sifting.narrow(request.stamps(), stamped.stamps())
                         : request.stamps();
-                registry.watermarks().observe(batch.streamId(), stamps.ofAtMost(taken));
+                registry.watermarks()
+                        .observe(batch.streamId(), Sender.producerOf(request.number()), stamps.ofAtMost(taken));
             }
             counted += taken;
             row += request.rowCount();
@@ -308,7 +310,7 @@ public final class BatchJudge {
             sources.note(streamId, producerId, stated, lookup instanceof ProducerTable.Lookup.Repeat, time);
         }
         if (stated.through().isEnd() && lookup instanceof ProducerTable.Lookup.New) {
-            registry.watermarks().recovery().noteEnd(streamId, ProducerNumber.hashOf(producerId));
+            registry.watermarks().noteEnd(streamId, ProducerNumber.hashOf(producerId));
         }
         return lookup;
     }

@@ -265,20 +265,26 @@ public final class ProducerTable {
                 : producer.entries[producer.before(producer.first) + ACCEPTED_AT];
     }
 
-    /** When the last remembered request was accepted that came over {@code gapMs} after the one before it, or after a higher one. It is 0 if none did. */
+    /**
+     * When the last remembered request was accepted that came over {@code gapMs} after a higher one, or after the one before it. It is 0 if none
+     * did. A gap does not count unless the next is under half as long, since the producer may only have slowed down.
+     */
     public long heldUpAt(long idHash, long gapMs) {
         Producer producer = byHash.get(idHash);
         long heldUpAt = 0;
         if (producer != null) {
             long nextAt = 0;
+            long nextGapMs = Long.MAX_VALUE;
             int at = producer.first;
             for (int left = producer.entries.length; left > 0; left -= WIDTH) {
                 at = producer.before(at);
                 long acceptedAt = producer.entries[at + ACCEPTED_AT];
-                if (acceptedAt > 0 && nextAt > 0 && Math.abs(nextAt - acceptedAt) > gapMs) {
+                long ownGapMs = acceptedAt > 0 && nextAt > 0 ? nextAt - acceptedAt : Long.MAX_VALUE;
+                if (ownGapMs < -gapMs || (ownGapMs > gapMs && ownGapMs != Long.MAX_VALUE && nextGapMs < ownGapMs / 2)) {
                     heldUpAt = Math.max(heldUpAt, Math.max(nextAt, acceptedAt));
                 }
                 nextAt = acceptedAt;
+                nextGapMs = ownGapMs;
             }
         }
         return heldUpAt;

@@ -42,7 +42,8 @@ public sealed interface Decision
                 Decision.GiveUpSources,
                 Decision.RowsAllowed,
                 Decision.Landing,
-                Decision.Learning {
+                Decision.Learning,
+                Decision.ClocksAhead {
     /** Only release 0.1.0 admitted a {@code reservist}. */
     record Admit(String address, String rack, long startId, boolean reservist) implements Decision {}
 
@@ -120,6 +121,19 @@ public sealed interface Decision
 
     /** A stall may have begun this long before the tick, so the windows since are to stay open. */
     record Doubt(long ms) implements Decision {}
+
+    /** From level 10. The voters' clocks are this far ahead of the tick, by a step that is not believed yet. Stamps may have made it too. */
+    record ClocksAhead(long ms) implements Decision {
+        /** It is 0 if there is none among these. */
+        public static long in(List<Decision> decisions) {
+            for (Decision decision : decisions) {
+                if (decision instanceof ClocksAhead ahead) {
+                    return ahead.ms;
+                }
+            }
+            return 0;
+        }
+    }
 
     /** The cluster's time makes this stream's rows late: it has jumped ahead of them, or doubts a step that they have made. */
     record ClocksSeemFast(int streamId) implements Decision {}

@@ -139,6 +139,8 @@ public final class HoldRule {
                 noteLateLanding(view.catalog().stream(rows.streamId()), rows, time);
             } else if (envelope.submission() instanceof Submission.Expects word) {
                 make.accept(new Change.ExpectationsChanged(word.memberId(), word.expectations()));
+            } else if (envelope.submission() instanceof Submission.StampsOnArrival rows && isLive(rows.streamId())) {
+                noteArrivalStamps(view.catalog().stream(rows.streamId()), time);
             } else if (envelope.submission() instanceof Submission.LateAsUsual usual) {
                 noteLateness(usual, time);
             } else if (envelope.submission() instanceof Submission.Behind behind && isLive(behind.streamId())) {
@@ -214,6 +216,9 @@ public final class HoldRule {
         boolean isTold = recovery.isStalledSince(stream.id(), from + Patience.STALL_MS, time);
         if (takesRecords(stream) && from < view.sealedThrough() && !isTold) {
             make.accept(new Change.EarlierDelay(stream.id(), new Gap(from, view.sealedThrough())));
+            if (stream.schema().isTable() && view.follows(Level10.ALL_THAT_A_DELAY_MAY_CHANGE_IS_TOLD)) {
+                make.accept(new Change.JoinsDelayed(stream.id(), new Gap(from, Lane.WHOLE_SECONDS.epochEnd(time))));
+            }
         }
     }
 
@@ -224,6 +229,10 @@ public final class HoldRule {
         }
         ProducerNumber previous = new ProducerNumber(number.producerId(), number.sequence() - 1);
         long previousAt = acceptedAt.applyAsLong(previous);
+        if (others.contains(previous) && view.follows(Level10.REQUESTS_BEHIND_A_COPY_HAVE_WAITED)) {
+            // One that was sent again elsewhere has lain here, and so has whatever came behind it.
+            return previousAt < span.to();
+        }
         return previousAt == Long.MAX_VALUE ? !others.contains(previous) : previousAt < span.to() - Patience.STALL_MS;
     }
 
@@ -363,6 +372,28 @@ public final class HoldRule {
     private void markDelay(StreamInfo stream, long until) {
         if (takesRecords(stream) && until > view.spells(stream.id()).delayedBefore()) {
             make.accept(new Change.RowsDelayed(stream.id(), new Gap(view.sealedThrough(), until)));
+            markMovedStamps(stream);
+        }
+    }
+
+    /** It lasts for as long as a node would serve such a sender. */
+    private void noteArrivalStamps(StreamInfo stream, long time) {
+        Change.StampedOnArrival last = view.spells(stream.id()).stampedOnArrival();
+        long pauseMs = last == null || time - last.at() > Patience.LONGEST_PERIOD_MS ? 0 : time - last.at();
+        Gap span = new Gap(time, time + 2 * pauseMs + Patience.SERVES_FOR_MS);
+        make.accept(new Change.StampedOnArrival(
+                stream.id(),
+                time,
+                pauseMs == 0 || last == null ? span : last.span().joinedWith(span)));
+        markMovedStamps(stream);
+    }
+
+    /** No hold can help a row whose stamp is its time of arrival. So a delay marks measured time as it does {@code accepted_at}. */
+    private void markMovedStamps(StreamInfo stream) {
+        Spells spells = view.spells(stream.id());
+        if (spells.delayedBefore() > view.time()
+                && spells.movesStampsIn(spells.stalledFrom(), spells.delayedBefore())) {
+            mark(stream, spells.holds().clockAt(view.time()), spells.delayedBefore(), true);
         }
     }
 
@@ -375,6 +406,7 @@ public final class HoldRule {
                 && time < spells.delayedBefore()
                 && until > spells.delayedBefore()) {
             make.accept(new Change.RowsDelayed(stream.id(), new Gap(spells.stalledFrom(), until)));
+            markMovedStamps(stream);
         }
     }
 

@@ -77,7 +77,7 @@ public final class Recovery {
     }
 
     /** For a producer that says it has nothing more to send. */
-    public void noteEnd(int streamId, long sender) {
+    void noteEnd(int streamId, long sender) {
         producers.forget(streamId, sender);
     }
 
@@ -124,6 +124,14 @@ public final class Recovery {
     public long stalledFrom(int streamId, long time) {
         Stall stall = stalls.get(streamId);
         return stall != null && time < stall.until() ? stall.from() : time;
+    }
+
+    /** For a stream whose windows on {@code accepted_at} are being marked: since when. A stall's backlog is part of it. */
+    long delayedFrom(int streamId, long time) {
+        Stall stall = stalls.get(streamId);
+        boolean isOfStall =
+                stall != null && (time < Math.max(stall.until(), stall.backlogUntil()) || awaitsAny(streamId));
+        return stall != null && isOfStall ? stall.from() : view.spells(streamId).stalledFrom();
     }
 
     /** Whether it is stalled, and that stall had begun by the earlier time. */

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.sequencer.watermarks;
 
+import dev.millrace.cluster.sequencer.commands.Decision;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Footing;
@@ -54,6 +55,7 @@ public final class Watermarks {
     private final StatedSources sources;
     private final Recovery recovery;
     private final Map<Integer, Sharing> sharing = new TreeMap<>();
+    private final Map<Integer, CurrentProducers> current = new TreeMap<>();
     private final Map<Integer, DataClock> clocks = new TreeMap<>();
 
     /** The streams whose watermarks the next tick may move. */
@@ -65,10 +67,17 @@ public final class Watermarks {
     /** By stream, the runs of the tick that is being made that were not believed as they came. */
     private final Map<Integer, List<StampSummary.Run>> ahead = new TreeMap<>();
 
+    /** Of the tick that is being made. See {@link Decision.ClocksAhead}. */
+    private long clocksAheadMs;
+
     public Watermarks(ClusterView view) {
         this.view = view;
         sources = new StatedSources(view);
         recovery = new Recovery(view, this);
+    }
+
+    public void beginTick(List<Decision> decisions) {
+        clocksAheadMs = Decision.ClocksAhead.in(decisions);
     }
 
     public Recovery recovery() {
@@ -123,10 +132,16 @@ public final class Watermarks {
     }
 
     /** For each request that the tick takes in, in order. */
-    public void observe(int streamId, @Nullable StampSummary request) {
+    public void observe(int streamId, long producer, @Nullable StampSummary request) {
         if (request != null) {
             clockOf(streamId).skipIntervalOver(recovery.stalledAt(streamId), view.time());
-            clockOf(streamId).observe(request, view.time(), view.follows(Level6.JUMPS_OF_TIME_CAN_BE_CHAINED));
+            CurrentProducers others = current.getOrDefault(streamId, CurrentProducers.none(streamId));
+            boolean isContradicted = others.contradict(producer, view.time());
+            clockOf(streamId)
+                    .observe(request, view.time(), view.follows(Level6.JUMPS_OF_TIME_CAN_BE_CHAINED), isContradicted);
+            if (view.follows(Level10.CURRENT_PRODUCERS_CONTRADICT_A_JUMP) && request.tailRows() > 0) {
+                noteTail(others, producer, request.tailMedian(), isContradicted);
+            }
             restless.add(streamId);
             for (StampSummary.Run run : request.runs()) {
                 if (!clockOf(streamId).believes(run.to()) && view.follows(Level4.UNBELIEVED_STAMPS_ARE_LOGGED)) {
@@ -134,6 +149,38 @@ public final class Watermarks {
                 }
             }
         }
+    }
+
+    private void noteTail(CurrentProducers known, long producer, long median, boolean isContradicted) {
+        DataClock clock = clockOf(known.streamId());
+        if (!clock.believes(median)) {
+            current.put(known.streamId(), (isContradicted ? known.withJumpOf(producer) : known).without(producer));
+        } else if (median >= clock.watermark()) {
+            current.put(known.streamId(), known.withCurrent(producer, view.time()));
+        }
+    }
+
+    /** For a producer that says it has nothing more to send. */
+    public void noteEnd(int streamId, long producer) {
+        recovery.noteEnd(streamId, producer);
+        current.computeIfPresent(streamId, (id, known) -> known.without(producer));
+    }
+
+    /** Returns whether a jump is still contradicted. No lull counts meanwhile. */
+    private boolean reviewJump(int streamId, long time) {
+        CurrentProducers known = current.get(streamId);
+        if (known == null || !known.hasJump()) {
+            return false;
+        } else if (!clockOf(streamId).hasJump()) {
+            current.put(streamId, known.withNoJump());
+            return false;
+        } else if (known.contradict(known.jumper(), time) || mayDelayARequest(streamId, time)) {
+            clockOf(streamId).noteDelay(time);
+            return true;
+        }
+        clockOf(streamId).believeBacked();
+        current.put(streamId, known.withNoJump());
+        return false;
     }
 
     /** For each batch once it has been observed, with the submission that brought it. Only requests that added rows count. */
@@ -196,6 +243,7 @@ public final class Watermarks {
             if (mayDelayARequest(streamId, time)) {
                 clock.noteDelay(time);
             }
+            boolean awaitsOthers = reviewJump(streamId, time);
             long clockTime = clockAt(streamId, time - 1);
             boolean isHeld = isHeld(streamId, time - 1);
             boolean isReplay = isReplay(streamId, clockTime);
@@ -222,7 +270,7 @@ public final class Watermarks {
                             > Math.max(clock.watermark(), view.spells(streamId).unheldBy(time))) {
                 make.accept(new Change.MoveHeldBack(streamId, time, unheld));
             }
-            if (!clock.awaitsClock()) {
+            if (!clock.awaitsClock() && !awaitsOthers) {
                 streamIds.remove();
             }
         }
@@ -297,7 +345,12 @@ public final class Watermarks {
 
     /** A lone producer's replay waits for its requests by itself. Among several, the first to catch up would make the others late. */
     boolean holdsReplay(int streamId, long heldFrom) {
-        return view.follows(Level10.SHARED_REPLAYS_ARE_HELD) && isShared(streamId, heldFrom);
+        CurrentProducers known = current.get(streamId);
+        return view.follows(Level10.SHARED_REPLAYS_ARE_HELD)
+                && known != null
+                && (known.areUnnamed()
+                        ? isShared(streamId, heldFrom)
+                        : known.areSharingSince(heldFrom - SHARED_FOR_MS));
     }
 
     /** For a replay. No mark by the clock reaches its windows, so each move is marked that a hold past its bound no longer stops. */
@@ -345,7 +398,8 @@ public final class Watermarks {
     public long completeFrom(StreamInfo stream, boolean replaces) {
         Watermark rule = Objects.requireNonNull(stream.schema().watermark());
         DataClock clock = clocks.get(stream.id());
-        return completeFrom(rule, view.time(), clock == null ? 0 : clock.completeFrom(), replaces);
+        long aheadMs = replaces ? 0 : Math.min(clocksAheadMs, rule.maxAheadMs());
+        return completeFrom(rule, view.time() + aheadMs, clock == null ? 0 : clock.completeFrom(), replaces);
     }
 
     /** The same for one that starts at any time, given the answer for a watermark that follows the data. */
@@ -363,6 +417,7 @@ public final class Watermarks {
     public void forget(int streamId) {
         clocks.remove(streamId);
         sharing.remove(streamId);
+        current.remove(streamId);
         restless.remove(streamId);
         outdated.remove(streamId);
     }
@@ -393,6 +448,15 @@ public final class Watermarks {
     public void restoreSharing(List<Sharing> all) {
         sharing.clear();
         all.forEach(each -> sharing.put(each.streamId(), each));
+    }
+
+    public List<CurrentProducers> currentProducers() {
+        return List.copyOf(current.values());
+    }
+
+    public void restoreCurrentProducers(List<CurrentProducers> all) {
+        current.clear();
+        all.forEach(each -> current.put(each.streamId(), each));
     }
 
     public List<Learnt> learnt() {
