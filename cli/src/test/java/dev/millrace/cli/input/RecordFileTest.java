@@ -195,6 +195,8 @@ class RecordFileTest {
             serial,feeder~M1,17~\uFEFFserial,feeder~M2,18           | M1 M2
             "serial","feeder"~M1,17~\uFEFF"serial","feeder"~M2,18   | M1 M2
             serial,feeder~serial,17~\uFEFFM2,feeder                 | serial M2
+            serial, feeder~M1, 17~serial, feeder~M2, 18             | M1 M2
+            serial,feeder,note~M1,17,~feeder,serial,remark~18,M2,   |
             serial,feeder~M1,17~feeder,serial~18,M2                 |
             serial,feeder~M1,17~Serial,FEEDER~M2,18                 |
             serial, feeder~M1, 17~feeder, serial~18, M2             |
@@ -205,11 +207,13 @@ class RecordFileTest {
                 List.of(
                         new Column(Name.unquoted("serial"), ColumnType.VARCHAR),
                         new Column(Name.unquoted("feeder"), ColumnType.VARCHAR)),
-                false);
+                true);
+        assertThatThrownBy(() -> textsOf(write("Export,~serial,feeder~M1,17~Export,~serial,feeder~M2,18"), texts))
+                .as("the second title is in doubt")
+                .hasMessageStartingWith("line 5: it has the header's names");
         Path file = write(lines);
         if (serials == null) {
-            assertThatThrownBy(() -> textsOf(file, texts))
-                    .hasMessageStartingWith("line 3: it has just the header's names");
+            assertThatThrownBy(() -> textsOf(file, texts)).hasMessageStartingWith("line 3: it has the header's names");
         } else {
             assertThat(textsOf(file, texts)).containsExactly(serials.split(" ", -1));
         }

@@ -82,7 +82,7 @@ record CsvHeader(int line, int lastLine, int end, char separator, boolean padded
             if (best != null && best.isBeyondDoubt(schema)) {
                 break;
             }
-            if (!dialect.isNote(text.startsWith("\"") ? text.substring(1) : text)) {
+            if (!isNote(text, dialect)) {
                 above.add(text);
             }
         }
@@ -204,9 +204,21 @@ record CsvHeader(int line, int lastLine, int end, char separator, boolean padded
                         && schema.columns().get(column).type() != ColumnType.VARCHAR);
     }
 
-    /** If so, nobody means a line of a file that repeats it exactly as a record. */
-    boolean hasSeveralNames() {
-        return names.stream().filter(name -> !name.isEmpty()).count() > 1;
+    /**
+     * Whether a line of a file that repeats it exactly can be passed over. Nobody means several names as a record. But where all columns are
+     * text, the next file's title would have been taken for one.
+     */
+    boolean mayComeAgain(Schema schema, Dialect dialect, Bytes body) {
+        return isNoRecord(schema)
+                || (names.stream().filter(name -> !name.isEmpty()).count() > 1
+                        && textOf(body, 0, end)
+                                .lines()
+                                .limit(line - 1)
+                                .allMatch(above -> ColumnFinder.lettersOf(above).isEmpty() || isNote(above, dialect)));
+    }
+
+    private static boolean isNote(String line, Dialect dialect) {
+        return dialect.isNote(line.startsWith("\"") ? line.substring(1) : line);
     }
 
     private int named() {

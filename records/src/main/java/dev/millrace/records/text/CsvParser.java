@@ -90,7 +90,7 @@ final class CsvParser extends AbstractBaseCsvCallbackHandler<Boolean> {
     private char[] lastTimeText = {};
     private long lastTime;
 
-    private CsvParser(Schema schema, Dialect dialect, CsvHeader header) {
+    private CsvParser(Schema schema, Dialect dialect, CsvHeader header, Bytes body) {
         this.dialect = dialect;
         style = dialect.ofPart() == null ? new CsvStyle(dialect) : dialect.ofPart();
         decimalCommas = style.decimalCommas();
@@ -110,7 +110,7 @@ final class CsvParser extends AbstractBaseCsvCallbackHandler<Boolean> {
         }
         halves = new String[dialect.isOfFile() ? types.length : 0];
         Arrays.setAll(halves, column -> header.isDateAndTime(schema, column) ? "" : null);
-        repeatedNames = dialect.isOfFile() && (header.isNoRecord(schema) || header.hasSeveralNames())
+        repeatedNames = dialect.isOfFile() && header.mayComeAgain(schema, dialect, body)
                 ? header.names().stream().map(String::toCharArray).toArray(char[][]::new)
                 : new char[0][];
     }
@@ -127,13 +127,13 @@ final class CsvParser extends AbstractBaseCsvCallbackHandler<Boolean> {
 
     /** Null unless the body is regular, and each time is in a field of its own. */
     static @Nullable EncodedRows scan(Schema schema, CsvHeader header, Bytes text, Dialect dialect) {
-        return !dialect.equals(Dialect.PLAIN) && new CsvParser(schema, dialect, header).joinsTimes()
+        return !dialect.equals(Dialect.PLAIN) && new CsvParser(schema, dialect, header, text).joinsTimes()
                 ? null
                 : CsvScanner.scan(schema, header, text, dialect);
     }
 
     static EncodedRows parseFully(Schema schema, CsvHeader header, Bytes text, Dialect dialect) {
-        return new CsvParser(schema, dialect, header).readRecords(header.recordsOf(text));
+        return new CsvParser(schema, dialect, header, text).readRecords(header.recordsOf(text));
     }
 
     private boolean joinsTimes() {
@@ -196,14 +196,18 @@ final class CsvParser extends AbstractBaseCsvCallbackHandler<Boolean> {
         if (isNote) {
             return;
         }
-        if (index == heldFields
-                && index < repeatedNames.length
-                && Arrays.equals(repeatedNames[index], 0, repeatedNames[index].length, text, offset, offset + length)) {
+        if (index == heldFields && index < repeatedNames.length && repeatsName(index, text, offset, length)) {
             heldQuoted.set(heldFields++, quoted);
         } else {
             putHeldFields();
             putField(index, text, offset, length, quoted);
         }
+    }
+
+    private boolean repeatsName(int index, char[] text, int offset, int length) {
+        return header.padded()
+                ? new String(text, offset, length).strip().equals(header.names().get(index))
+                : Arrays.equals(repeatedNames[index], 0, repeatedNames[index].length, text, offset, offset + length);
     }
 
     /** Each of several files that were joined may have begun with a mark, behind which the reader sees no quotes. */
@@ -407,7 +411,7 @@ final class CsvParser extends AbstractBaseCsvCallbackHandler<Boolean> {
         if (lookalike != null && lookalike.endRecord()) {
             throw TextBody.fault(
                     line(),
-                    "it has just the header's names, so it could be another file's header or a record. If it is a header, "
+                    "it has the header's names, so it could be another file's header or a record. If it is a header, "
                             + "send that file by itself. If it is a record, send it as NDJSON");
         }
         blank |= isNote;
