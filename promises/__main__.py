@@ -10,7 +10,7 @@ from contextlib import closing
 from pathlib import Path
 from random import Random
 
-from . import checks, drills, faults, history, limits, roll, soak, upgrade
+from . import checks, delays, drills, faults, history, limits, roll, soak, upgrade
 from .local import MILLRACE, LocalCluster
 from .recording import session
 
@@ -38,6 +38,13 @@ def run_remote(options):
 
 def judge(options):
     return checks.judge(history.read(options.out))
+
+
+def run_delays(options):
+    path = options.out / "history.ndjson"
+    with _with_small_heaps(options, MILLRACE) as cluster:
+        delays.record(cluster, path, options.seed, options.seconds, options.habits, options.faults)
+    return delays.judge(path)
 
 
 def run_limits(options):
@@ -113,6 +120,10 @@ def parse_arguments():
     again = commands.add_parser("judge", help="judge a history again")
     again.add_argument("out", type=Path, metavar="folder")
     again.set_defaults(run=judge)
+    held = commands.add_parser("delays", parents=[small, load], help="stall nodes under producers of many habits")
+    held.add_argument("--habits", nargs="+", choices=delays.HABITS, default=list(delays.HABITS), metavar="HABIT")
+    held.add_argument("--faults", nargs="*", choices=delays.STALLS, default=list(delays.STALLS), metavar="FAULT")
+    held.set_defaults(run=run_delays)
     edges = commands.add_parser(
         "limits", parents=[output, own, tls], help="try bad input, and each limit at and past its edge"
     )
