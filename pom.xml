@@ -18,6 +18,7 @@
   <modules>
     <module>fuzz</module>
     <module>testkit</module>
+    <module>judge</module>
     <module>records</module>
     <module>sql</module>
     <module>engine</module>
@@ -79,6 +80,11 @@
         <artifactId>millrace-testkit</artifactId>
         <version>${project.version}</version>
         <scope>test</scope>
+      </dependency>
+      <dependency>
+        <groupId>dev.millrace</groupId>
+        <artifactId>millrace-judge</artifactId>
+        <version>${project.version}</version>
       </dependency>
       <dependency>
         <groupId>dev.millrace</groupId>

@@ -1,5 +1,6 @@
 package dev.millrace.simulator;
 
+import dev.millrace.simulator.delays.DelaySimulation;
 import dev.millrace.simulator.history.Allowance;
 import dev.millrace.simulator.history.ShardEvents;
 import java.util.ArrayList;
@@ -56,6 +57,10 @@ public final class Seeds implements Callable<Integer> {
     @Option(names = "--healthy", description = "Run with no fault, and require that nothing is marked.")
     private boolean healthy;
 
+    /** It is off because the usual run checks every promise. Turn it on after a change to holds or marks; see journal/judge-of-marks.md. */
+    @Option(names = "--delays", description = "Stall nodes under producers of many habits, and judge the marks.")
+    private boolean delays;
+
     public static void main(String[] args) {
         System.exit(new CommandLine(new Seeds()).execute(args));
     }
@@ -96,6 +101,9 @@ public final class Seeds implements Callable<Integer> {
 
     private Simulation.Summary run(long seed) {
         Consumer<String> out = trace ? System.out::println : line -> {};
+        if (delays) {
+            return DelaySimulation.run(seed, out);
+        }
         return healthy ? Simulation.runHealthy(seed, out) : Simulation.runWithout(without, seed, out);
     }
 
@@ -103,6 +111,7 @@ public final class Seeds implements Callable<Integer> {
         String message = failure instanceof AssertionError ? String.valueOf(failure.getMessage()) : failure.toString();
         System.out.println("FAILED simulator/run " + seed
                 + (healthy ? " --healthy" : "")
+                + (delays ? " --delays" : "")
                 + (without.isEmpty()
                         ? ""
                         : without.stream().map(Allowance::name).collect(Collectors.joining(",", " --without ", "")))

@@ -105,7 +105,7 @@ final class NotOurDelay implements Promise {
                 && history.requests.stream()
                         .filter(other -> other.number != null
                                 && other.number.producerId().equals(number.producerId()))
-                        .flatMap(other -> other.attempts.stream())
+                        .flatMap(other -> other.tries.all().stream())
                         .anyMatch(attempt -> !attempt.node().equals(since.node())
                                 && attempt.sentAt() >= since.sentAt() - NOTICE_MS
                                 && attempt.sentAt() <= until);

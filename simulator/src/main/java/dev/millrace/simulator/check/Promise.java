@@ -23,6 +23,7 @@ public interface Promise {
                         new ToldOfStalls(),
                         new QuietWhenHealthy(),
                         new NotOurDelay(),
+ new Judged(),
                         new RaisedIsExact(),
                         new Posted(),
                         new Counted(),

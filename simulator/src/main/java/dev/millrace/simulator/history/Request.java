@@ -10,13 +10,11 @@ import org.jspecify.annotations.Nullable;
 public final class Request {
     public record Reply(String node, Ack ack, long sentAt, long heardAt) {}
 
-    public record Attempt(String node, long sentAt) {}
-
     public final StreamSpec stream;
     public final List<Row> rows;
     public final @Nullable ProducerNumber number;
     public final long firstSentAt;
-    public final List<Attempt> attempts = new ArrayList<>();
+    public final Tries tries = new Tries();
     public final List<Reply> replies = new ArrayList<>();
 
     /** The attempts that were not refused with the word that nothing was applied. */

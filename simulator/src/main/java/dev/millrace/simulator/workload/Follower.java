@@ -45,7 +45,7 @@ public final class Follower {
     private @Nullable Connection connection;
     private boolean finished;
 
-    Follower(Fleet fleet, History history, List<String> names, Habits habits) {
+    public Follower(Fleet fleet, History history, List<String> names, Habits habits) {
         this.fleet = fleet;
         this.history = history;
         this.names = names;

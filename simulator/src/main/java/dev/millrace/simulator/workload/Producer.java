@@ -13,6 +13,7 @@ import dev.millrace.simulator.history.History;
 import dev.millrace.simulator.history.Request;
 import dev.millrace.simulator.history.Row;
 import dev.millrace.simulator.history.StreamSpec;
+import dev.millrace.simulator.history.Tries;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
@@ -115,17 +116,19 @@ final class Producer {
         RecordFormat format = sequence % 8 == 0 ? RecordFormat.NDJSON : RecordFormat.BINARY;
         long sentAt = fleet.world().wallMs();
         request.possiblyApplied++;
-        request.attempts.add(new Request.Attempt(host.address(), sentAt));
+        Tries.Open open = request.tries.begin(host, sentAt);
         fleet.call(
                 "ingest",
                 host,
                 node -> node.ingest(stream.name(), format, bodyOf(request, format), request.number),
                 ack -> {
+                    open.acknowledge(ack, fleet.world().wallMs());
                     request.replies.add(new Request.Reply(
                             host.address(), ack, sentAt, fleet.world().wallMs()));
                     unsettled.remove(sequence);
                 },
                 error -> {
+                    open.fail(error, fleet.world().wallMs());
                     boolean stale = sent.size() - 1 - sequence >= Limits.REMEMBERED_SEQUENCES;
                     history.noteFailure(
                             host.address(),
