@@ -23,6 +23,7 @@ public final class Feed {
     final List<Raise> raises = new ArrayList<>();
 
     private final long after;
+    private long noticesAfter;
     private long through;
     private long logThrough;
 
@@ -30,6 +31,11 @@ public final class Feed {
         this.subscriber = subscriber;
         this.query = query;
         this.after = after;
+    }
+
+    /** The subscriber resumed, and had already heard of the rows that came late before this time of the log. */
+    public void skipLateNoticesBefore(long logTime) {
+        noticesAfter = logTime;
     }
 
     public void addWindow(long end, boolean gap, Map<String, Long> counts) {
@@ -64,6 +70,10 @@ public final class Feed {
     /** Whether the notices of a request that landed then have come. A notice may take a second. */
     boolean hasNoticesOf(long acceptedAt) {
         return acceptedAt + 1000 < logThrough;
+    }
+
+    boolean hasLateNoticesOf(long acceptedAt) {
+        return acceptedAt >= noticesAfter && hasNoticesOf(acceptedAt);
     }
 
     /** A window with no line has its mark in a {@code lost} line. */

@@ -170,7 +170,7 @@ public final class Judge {
     /** A count does not say which rows it has, so they are taken to be those that would break a promise. */
     private void checkShortfall(Feed feed, long end, Share share, long counted) {
         Request request = share.request();
-        if (feed.hasNoticesOf(share.acceptedAt())) {
+        if (feed.hasLateNoticesOf(share.acceptedAt())) {
             long untold =
                     share.times().stream().filter(time -> !feed.isToldOf(time)).count();
             require(untold <= counted, Clause.ROW_UNTOLD, feed, end, request::story);

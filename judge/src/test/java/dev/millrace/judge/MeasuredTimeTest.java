@@ -60,6 +60,14 @@ final class MeasuredTimeTest {
         assertThat(story.found(Clause.NEEDLESS_NOTICE)).containsExactly(10_000L);
     }
 
+    @ParameterizedTest
+    @CsvSource({"15000, 1", "16000, 0"})
+    void aSubscriberThatResumesIsNotToldAgain(long noticesAfter, int findings) {
+        holdUp();
+        story.feed.skipLateNoticesBefore(noticesAfter);
+        assertThat(story.found(Clause.ROW_UNTOLD)).hasSize(findings);
+    }
+
     @Test
     void nothingIsDueBeforeProgressPassesIt() {
         holdUp();

@@ -21,6 +21,7 @@ public final class Feeds {
                 cursor.after(),
                 () -> ((ResultLine.Progress) session.lines.get(0).line()).time());
         Feed feed = new Feed(session.toString(), query, after);
+        feed.skipLateNoticesBefore(Objects.requireNonNullElse(cursor.noticesAfter(), 0L));
         // Progress says nothing of a query that has stopped, or that the cursor had left behind.
         boolean isFollowed = query.startsAt() >= Objects.requireNonNullElse(cursor.life(), 0L)
                 && session.lines.stream()

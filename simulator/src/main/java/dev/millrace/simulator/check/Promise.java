@@ -23,7 +23,7 @@ public interface Promise {
                         new ToldOfStalls(),
                         new QuietWhenHealthy(),
                         new NotOurDelay(),
- new Judged(),
+                        new Judged(),
                         new RaisedIsExact(),
                         new Posted(),
                         new Counted(),

@@ -53,7 +53,8 @@ public final class DelaySimulation {
 
     private DelaySimulation(long seed, Consumer<String> trace) {
         world = new World(seed);
-        fleet = new Fleet(world, Shape.ofNodes(new Dice(world.random()).oneOf(List.of(1, 3, 3, 3, 5, 5, 5))), trace);
+        fleet = new Fleet(
+                world, Shape.ofNodes(new Dice(world.random()).oneOf(List.of(1, 3, 3, 3, 3, 3, 3, 5, 5, 5))), trace);
         dice = fleet.dice();
         operator = new Operator(fleet);
     }
@@ -70,8 +71,16 @@ public final class DelaySimulation {
         return new Simulation.Summary(
                 simulation.world.nowMs(),
                 recording.requests().size(),
-                simulation.heard.lines().filter(ResultLine.Window.class::isInstance).count(),
-                simulation.heard.lines().filter(ResultLine.StreamNotice.class::isInstance).count(),
+                simulation
+                        .heard
+                        .lines()
+                        .filter(ResultLine.Window.class::isInstance)
+                        .count(),
+                simulation
+                        .heard
+                        .lines()
+                        .filter(ResultLine.StreamNotice.class::isInstance)
+                        .count(),
                 0,
                 Map.of(),
                 simulation.world.fingerprint());
@@ -79,17 +88,17 @@ public final class DelaySimulation {
 
     private Recording record() {
         awaitReady();
-        boolean hasRareSenders = dice.chance(0.1);
-        for (int i = dice.between(2, 5); i > 0; i--) {
-            addStream("s" + i, hasRareSenders);
+        boolean hasRareSenders = dice.chance(0.05);
+        for (int i = dice.between(4, 8); i > 0; i--) {
+            addStreams(dice.chance(0.2) ? List.of("s" + i, "twin" + i) : List.of("s" + i), hasRareSenders);
         }
         long begunAt = world.wallMs();
         List<Follower> followers = new ArrayList<>(follow());
         Stalls stalls = new Stalls(fleet, this::awaitReady);
         world.runFor(dice.between(5_000, 20_000));
-        for (int i = dice.between(1, 3); i > 0; i--) {
+        for (int i = dice.between(2, 4); i > 0; i--) {
             stalls.causeOne(0);
-            world.runFor(dice.anyScale(1000, 30_000));
+            world.runFor(dice.anyScale(300, 20_000));
         }
         if (hasRareSenders) {
             // A restart, and then a stall over the third reports.
@@ -111,14 +120,26 @@ public final class DelaySimulation {
     }
 
     /** Most have one producer, so that no other's wait hides a missing mark. A watermark on the data needs another to move it. */
-    private void addStream(String name, boolean mayBeRare) {
+    private void addStreams(List<String> names, boolean mayBeRare) {
         Watermark watermark = dice.chance(0.3) ? Watermark.CLOCK : dice.oneOf(List.of(Watermark.values()));
-        StreamRule stream = new StreamRule(name, watermark, dice.oneOf(List.of(2000L, 2000L, 5000L)));
+        long delayMs = dice.oneOf(List.of(2000L, 2000L, 5000L));
+        names.forEach(name -> addStream(new StreamRule(name, watermark, delayMs)));
+        long behindMs = watermark == Watermark.DATA && dice.chance(0.5) ? REPLAY_BEHIND_MS : 0;
+        for (int i = watermark == Watermark.DATA || dice.chance(0.2) ? 2 : 1; i > 0; i--) {
+            gateways.add(new Gateway(fleet, names.get(0) + "." + i, names, Habit.draw(dice, mayBeRare), behindMs));
+        }
+    }
+
+    private void addStream(StreamRule stream) {
+        String name = stream.name();
+        Watermark watermark = stream.watermark();
         fleet.note(stream.toString());
         streams.add(stream);
         String follows = watermark == Watermark.CLOCK ? "accepted_at" : "ts";
         define("CREATE STREAM " + name + " (ts TIMESTAMP, request VARCHAR"
-                + (watermark == Watermark.NONE ? "" : ", WATERMARK FOR ts AS " + follows + " - " + interval(stream.delayMs()))
+                + (watermark == Watermark.NONE
+                        ? ""
+                        : ", WATERMARK FOR ts AS " + follows + " - " + interval(stream.delayMs()))
                 + ")");
         for (long sizeMs : List.of(1000L, 10_000L)) {
             addQuery(name, Query.Form.ARRIVAL, "accepted_at", sizeMs);
@@ -126,23 +147,20 @@ public final class DelaySimulation {
                 addQuery(name, Query.Form.MEASURED, "ts", sizeMs);
             }
         }
-        long behindMs = watermark == Watermark.DATA && dice.chance(0.5) ? REPLAY_BEHIND_MS : 0;
-        for (int i = watermark == Watermark.DATA || dice.chance(0.2) ? 2 : 1; i > 0; i--) {
-            gateways.add(new Gateway(fleet, name + "." + i, name, Habit.draw(dice, mayBeRare), behindMs));
-        }
     }
 
     private void addQuery(String stream, Query.Form form, String column, long sizeMs) {
         String name = stream + "_" + column + "_" + sizeMs;
-        long startsAt = define("CREATE QUERY " + name + " AS SELECT request, COUNT(*) AS n FROM HOP("
-                + stream + ", " + column + ", " + interval(1000) + ", " + interval(sizeMs) + ") GROUP BY window_end, request");
+        long startsAt = define("CREATE QUERY " + name + " AS SELECT request, COUNT(*) AS n FROM HOP(" + stream + ", "
+                + column + ", " + interval(1000) + ", " + interval(sizeMs) + ") GROUP BY window_end, request");
         queries.add(new Query(name, stream, form, sizeMs, 1000, true, startsAt));
     }
 
     /** A slow watermark holds back a subscription's progress, so each query has its own. */
     private List<Follower> follow() {
         return queries.stream()
-                .map(query -> new Follower(fleet, heard, List.of(query.name()), new Follower.Habits(false, false, false, null)))
+                .map(query -> new Follower(
+                        fleet, heard, List.of(query.name()), new Follower.Habits(false, false, false, null)))
                 .toList();
     }
 

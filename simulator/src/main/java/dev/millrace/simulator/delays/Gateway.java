@@ -28,7 +28,7 @@ final class Gateway {
     private final Fleet fleet;
     private final World world;
     private final String name;
-    private final String stream;
+    private final List<String> streams;
     private final Habit habit;
     private final long behindMs;
     private final long[] restedUntil;
@@ -38,19 +38,21 @@ final class Gateway {
     /** By place in {@code sent}. */
     private final TreeSet<Integer> unanswered = new TreeSet<>();
 
+    private final int home;
     private int node;
     private boolean stopped;
 
-    /** Its stamps are so far behind the clock. */
-    Gateway(Fleet fleet, String name, String stream, Habit habit, long behindMs) {
+    /** Its requests take the streams in turn, and its stamps are so far behind the clock. */
+    Gateway(Fleet fleet, String name, List<String> streams, Habit habit, long behindMs) {
         this.fleet = fleet;
         this.name = name;
-        this.stream = stream;
+        this.streams = streams;
         this.habit = habit;
         this.behindMs = behindMs;
         world = fleet.world();
         restedUntil = new long[fleet.hosts().size()];
-        node = fleet.dice().between(0, restedUntil.length - 1);
+        home = fleet.dice().between(0, restedUntil.length - 1);
+        node = home;
         fleet.note(name + " begins at " + fleet.hosts().get(node) + " with " + habit);
         world.after(fleet.dice().between(0, (int) Math.min(habit.periodMs(), 3000)), this::read);
     }
@@ -94,6 +96,8 @@ final class Gateway {
         int count = restedUntil.length;
         if (habit.route() == Habit.Route.AT_RANDOM) {
             node = fleet.dice().between(0, count - 1);
+        } else if (habit.route() == Habit.Route.FAILS_BACK && restedUntil[home] <= world.wallMs()) {
+            node = home;
         } else if (!habit.staysWhileServed()) {
             node = IntStream.rangeClosed(node + 1, node + count)
                     .map(turn -> turn % count)
@@ -105,9 +109,10 @@ final class Gateway {
     }
 
     private void noteFailureAt(int failed) {
-        if (habit.route() == Habit.Route.FAILS_OVER && node == failed) {
+        if (habit.failsOver() && node == failed) {
             node = (failed + 1) % restedUntil.length;
-        } else if (habit.route() == Habit.Route.RESTS) {
+        }
+        if (habit.route() == Habit.Route.RESTS || habit.route() == Habit.Route.FAILS_BACK) {
             restedUntil[failed] = world.wallMs() + REST_MS;
         }
     }
@@ -116,6 +121,7 @@ final class Gateway {
     private final class Parcel {
         private final int place = sent.size();
         private final String id = name + "/" + place;
+        private final String stream = streams.get(place % streams.size());
         private final Tries tries = new Tries();
         private final long madeAt;
         private final List<Long> stamps;

@@ -28,6 +28,9 @@ record Habit(
     enum Route {
         STAYS,
         FAILS_OVER,
+
+        /** It fails over, and tries its first node again after a while. */
+        FAILS_BACK,
         IN_TURN,
         AT_RANDOM,
 
@@ -51,7 +54,7 @@ record Habit(
         Ids ids = dice.chance(0.4) ? Ids.ONE : dice.oneOf(List.of(Ids.values()));
         long periodMs = mayBeRare && dice.chance(0.8)
                 ? RARE_MS
-                : dice.chance(0.25) ? dice.anyScale(1000, 10_000) : dice.between(150, 500);
+                : dice.chance(0.4) ? dice.anyScale(1000, 15_000) : dice.between(150, 500);
         // With no id, a request that may have been applied cannot be sent again.
         long timeoutMs = ids == Ids.NONE ? 120_000 : dice.anyScale(500, 30_000);
         int inFlight = dice.chance(0.4) ? MOST_AHEAD : 1;
@@ -61,6 +64,10 @@ record Habit(
     }
 
     boolean staysWhileServed() {
-        return route == Route.STAYS || route == Route.FAILS_OVER;
+        return route == Route.STAYS || failsOver();
+    }
+
+    boolean failsOver() {
+        return route == Route.FAILS_OVER || route == Route.FAILS_BACK;
     }
 }

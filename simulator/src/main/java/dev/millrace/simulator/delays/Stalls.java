@@ -6,6 +6,7 @@ import dev.millrace.judge.Fault.Reach;
 import dev.millrace.simulator.fleet.Dice;
 import dev.millrace.simulator.fleet.Fleet;
 import dev.millrace.simulator.fleet.Host;
+import dev.millrace.simulator.world.FakeDisk;
 import dev.millrace.simulator.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,7 +17,9 @@ final class Stalls {
     private enum Kind {
         PAUSE,
         KILL,
-        CUT_OFF
+        CUT_OFF,
+        SLOW_DISK,
+        FULL_DISK
     }
 
     private final Fleet fleet;
@@ -25,12 +28,16 @@ final class Stalls {
     private final Supplier<ClusterStatus> whenReady;
     private final List<Fault> faults = new ArrayList<>();
 
+    /** It is often struck again, while the cluster is still getting over the last time. */
+    private Host victim;
+
     /** @param whenReady passes time until the cluster is whole */
     Stalls(Fleet fleet, Supplier<ClusterStatus> whenReady) {
         this.fleet = fleet;
         this.whenReady = whenReady;
         world = fleet.world();
         dice = fleet.dice();
+        victim = fleet.anyHost();
     }
 
     List<Fault> faults() {
@@ -44,10 +51,10 @@ final class Stalls {
                 .filter(host -> host.address().equals(address))
                 .findAny()
                 .orElseThrow();
-        Host victim = fleet.anyHost();
+        victim = dice.chance(0.5) ? victim : fleet.anyHost();
         Reach reach = victim.equals(leader) ? Reach.LEADER : Reach.NODE;
-        Kind kind = dice.chance(0.5) ? Kind.PAUSE : dice.oneOf(List.of(Kind.values()));
-        long durationMs = Math.max(leastMs, dice.anyScale(700, 40_000));
+        Kind kind = dice.oneOf(dice.chance(0.6) ? List.of(Kind.PAUSE, Kind.KILL) : List.of(Kind.values()));
+        long durationMs = Math.max(leastMs, dice.chance(0.5) ? dice.anyScale(700, 40_000) : dice.between(5000, 25_000));
         int roll = dice.between(1, 10);
         if (roll == 1) {
             Kind all = dice.chance(0.5) ? Kind.PAUSE : Kind.KILL;
@@ -76,22 +83,28 @@ final class Stalls {
     private void strike(Kind kind, List<Host> victims, Reach reach, Runnable meanwhile) {
         long from = world.wallMs();
         fleet.note(kind + " begins on " + victims + ", which reaches the " + reach);
-        for (Host victim : victims) {
+        for (Host host : victims) {
+            FakeDisk disk = host.machine().disk();
             switch (kind) {
-                case PAUSE -> victim.machine().pause();
-                case CUT_OFF -> world.network().isolate(victim.address());
+                case PAUSE -> host.machine().pause();
+                case CUT_OFF -> world.network().isolate(host.address());
+                case SLOW_DISK -> disk.setLatencyMicros(dice.anyScale(300_000, 3_000_000), 1000);
+                case FULL_DISK -> disk.setCapacityBytes(disk.usedBytes() + (4 << 20));
                 case KILL -> {
-                    victim.hold();
-                    victim.machine().kill();
+                    host.hold();
+                    host.machine().kill();
                 }
             }
         }
         meanwhile.run();
-        for (Host victim : victims) {
+        for (Host host : victims) {
+            FakeDisk disk = host.machine().disk();
             switch (kind) {
-                case PAUSE -> victim.machine().resume();
+                case PAUSE -> host.machine().resume();
                 case CUT_OFF -> world.network().heal();
-                case KILL -> victim.release();
+                case SLOW_DISK -> disk.setLatencyMicros(500, 20);
+                case FULL_DISK -> disk.setCapacityBytes(1L << 40);
+                case KILL -> host.release();
             }
         }
         fleet.note(kind + " ends on " + victims);
