@@ -75,7 +75,7 @@ final class Stalls {
             strike(kind, List.of(victim), reach, () -> world.runFor(durationMs));
         }
         long endedAt = world.wallMs();
-        whenReady.get();
+        var unused = whenReady.get();
         // A node that comes back may call an election.
         faults.add(new Fault(List.of(victim.address()), roll == 1 ? Reach.LEADER : reach, endedAt, world.wallMs()));
     }
