@@ -40,7 +40,7 @@ and one that passes its budget is cut short there and then. So nothing assumes w
 - or the watermark stands still and the node's room is crowded.
 
 **While a watermark waits** (`shards.Deferral`), parts alone free nothing. So a fork with over half its limit leaves the rest in the log, across epochs, and reads it when the watermark gets there. Late rows are
-always read in their own epoch, since their notices are dated by it. No checkpoint is taken meanwhile, so no format changed. After 25 s the fork has the leader end the wait (`RowsOverdue`), and 15 s later it reads
+always read in their own epoch, since their notices are dated by it. No checkpoint is taken meanwhile, so no format changed. After 10 s it reads all that fits in seven eighths of its limit. If rows are still unread after 25 s, it has the leader end the wait (`RowsOverdue`), and 15 s later it reads
 everything. Only what does not fit then stops the query. This replaces the refusals in a hold. The cut of a hold by its growth, with its marks, stays.
 
 All of it is behind `Level10.STEPS_ARE_DIVISIBLE`, since a replica of 0.6.0 could not follow a step that another had taken in parts.
@@ -57,5 +57,7 @@ and `Log.tryJoinsOn`. `Decision.RowsAllowed` must stay readable for old logs.
 - Entry nodes go on folding live batches for a fork that works in parts, and it drops those partials.
 - Forks of one stream each read the log by themselves. One pass for all of them would serve Y1 too.
 - A fork finds out that it needs parts by failing, which costs one to three restarts from its checkpoint.
-- Windows on `accepted_at`, and alerts, are not divided. Their state is as large as their partials, and nothing closes inside an epoch.
+- Windows on `accepted_at` and plain alerts are not divided, since nothing of theirs closes inside an epoch.
+- Nor is an alarm on records, though its state is small ([XY4](bugs/0.7.0-y4-one-request-stops-a-query.md)).
+- The cut of a hold by its growth still extrapolates one jump in size, so it may give up a source whose rows would have fitted.
 - Admission does not count what forks have yet to read.

@@ -11,3 +11,6 @@
 **Fix.** A fork that has no room for a batch's partial, or for an epoch's panes, reads the epoch from the log in parts.
 
 **Tests.** `DivisibleStepTest.aBacklogThatLandsInAHoldWaitsInTheLog`, and `PartsTest`, which compares parts with whole steps.
+
+**Still open, as XY4.** A model testing the fix stopped an alarm on records with one request of 2.4 million rows, on a heap of 512 MiB. Such an alarm is in the lane of alerts, and keeps a tick's rows until it has sorted and
+judged them all. Parts would need `AlertState` to judge a span and go on within one tick, with the same changes as the whole. That was not tried. Its test is `QueriesAtTheirLimitsTest.oneRequestOfHistoryStopsNoAlarmOnRecords`.

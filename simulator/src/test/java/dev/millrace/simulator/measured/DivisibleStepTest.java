@@ -26,6 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Far more rows come at once than one step of a query has room for. None is refused, and every window is right. */
 final class DivisibleStepTest {
     private static final int METERS = 1000;
+    private static final int WAITING_SECONDS = 19;
     private static final long DAY_MS = 86_400_000;
     private static final String WINDOWS = " FROM TUMBLE(s, ts, INTERVAL '1' SECOND) ";
     private static final String BY_METER = " GROUP BY window_end, s.meter";
@@ -147,18 +148,34 @@ final class DivisibleStepTest {
         IntStream.range(0, 8).forEach(n -> assertRight(Kind.RANKED, "q" + n, 35));
     }
 
-    @Test
-    void aSourceThatKeepsRowsUnreadIsGivenUpBeforeTheyStopAQuery() {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void sourcesThatKeepRowsUnreadAreGivenUpBeforeTheyStopAQuery(int sources) {
         begin("ts", "CREATE QUERY q AS " + Kind.RANKED.select);
-        firstStamp = desk.now() / 1000 * 1000 - 100_000;
-        Condition stated = new Condition.Stated(SentThrough.of(firstStamp), null, true);
-        desk.world.every(1000, () -> send("", new ProducerNumber("gateway", sequence++, stated)));
-        desk.world.runFor(2_000);
+        firstStamp = desk.now() / 1000 * 1000 - 200_000;
+        IntStream.range(0, sources).forEach(source -> keepStating("gateway" + source, 100 * source));
 
-        send(0, 80, true);
+        send(0, 90, true);
+        desk.world.runUntil(() -> unanswered == 0, 10_000);
+        send(90, 180, true);
         desk.world.runFor(70_000);
 
-        assertRight(Kind.RANKED, "q", 30);
+        assertRight(Kind.RANKED, "q", 140);
+        assertSavesAgain();
+    }
+
+    /** The rows that wait for it take over half of what the query may have. */
+    @Test
+    void oneIsNotGivenUpIfThoseRowsFit() {
+        begin("ts", "CREATE QUERY q AS " + Kind.RANKED.select);
+        firstStamp = desk.now() / 1000 * 1000 - 100_000;
+        keepStating("gateway", 80 - WAITING_SECONDS);
+
+        send(0, 80, true);
+        desk.world.runFor(60_000);
+
+        assertRight(Kind.RANKED, "q", 80 - WAITING_SECONDS - 4);
+        assertThat(desk.view(0).watermarks(0).at(desk.now())).isLessThan(firstStamp + 1000L * (80 - WAITING_SECONDS));
         assertSavesAgain();
     }
 
@@ -176,6 +193,12 @@ final class DivisibleStepTest {
 
         assertThat(desk.status().stoppedQueries()).hasSize(1);
         assertSavesAgain();
+    }
+
+    private void keepStating(String source, int second) {
+        Condition stated = new Condition.Stated(SentThrough.of(firstStamp + 1000L * second), null, true);
+        desk.world.every(300, () -> send("", new ProducerNumber(source, sequence++, stated)));
+        desk.world.runFor(1_000);
     }
 
     private void liveThenAStall(int meters) {

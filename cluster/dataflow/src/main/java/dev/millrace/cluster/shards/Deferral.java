@@ -15,10 +15,12 @@ import java.util.Objects;
 
 /**
  * When a fork that works in parts may leave rows in the log until the watermark reaches them. A backlog that lands while the watermark waits
- * then takes no room. But the fork can save no checkpoint meanwhile, so in the end it has the wait cut, and then reads what is left. Only rows
+ * then takes no room. But the fork can save no checkpoint meanwhile, so it soon reads all that fits. If rows are still left, it has the wait cut, and then reads them. Only rows
  * that do not fit even so stop its query. This outlasts the run, which begins again for each further try.
  */
 final class Deferral {
+    /** Until then it keeps half of its room free, since most waits are over sooner. */
+    private static final long FILLS_UP_AFTER_MS = 10_000;
     /** Longer than a hold, which should run its course. */
     private static final long PATIENCE_MS = 25_000;
     /** Each may give up only the slower half of the sources, or be lost in an election. */
@@ -53,10 +55,17 @@ final class Deferral {
     }
 
     /** With so much state it reads only what the watermark needs, if it {@link #mayLeave}. */
-    long leavesFromBytes(StepLimits.Limits limits) {
-        return isCrowdedBy(0)
-                ? leastLargeBytes()
-                : Math.min(limits.stateBytes(), context.environment().memory().oversizedStateBytes()) / 2;
+    long leavesFromBytes(StepLimits.Limits limits, long unreadForMs) {
+        long mostBytes = context.environment().memory().oversizedStateBytes();
+        if (unreadForMs < FILLS_UP_AFTER_MS) {
+            return isCrowdedBy(0) ? leastLargeBytes() : Math.min(limits.stateBytes(), mostBytes) / 2;
+        }
+        // This is halfway from a crowded room to a full one, in which queries are stopped.
+        if (isCrowdedBy(-context.budget().roomBytes() * 3 / 40)) {
+            return leastLargeBytes();
+        }
+        // A lower limit only has the fork split. The last eighth is for the spans that the watermark will need.
+        return limits.stateBytes() < mostBytes ? Long.MAX_VALUE : mostBytes - mostBytes / 8;
     }
 
     /**
@@ -91,7 +100,7 @@ final class Deferral {
         if (asks < ASKS && view.time() - askedAt >= ASK_GAP_MS) {
             asks++;
             askedAt = view.time();
-            context.toVoters().accept(new RowsOverdue(fork().streamId()));
+            context.toVoters().accept(new RowsOverdue(fork().streamId(), advancedTo));
         }
     }
 

@@ -275,7 +275,7 @@ final class ShardRun {
         return parts.hasUnread()
                 || epoch.isLeftToParts()
                 || leeway.worksInParts(end, epoch.rows())
-                || (leeway.mayWorkInParts(end) && retainedBytes() >= deferral.leavesFromBytes(limitsInParts()))
+                || (leeway.mayWorkInParts(end) && retainedBytes() >= deferral.leavesFromBytes(limitsInParts(), 0))
                 || deferral.isCalledFor(
                         advancedTo, retainedBytes(), Windows.STATE_PER_PARTIAL_BYTE * epoch.heldBytes());
     }
@@ -412,7 +412,9 @@ final class ShardRun {
         if (!parts.isBusy() && !waitsForRoom(parts.spanBytes())) {
             StepLimits.Limits limits = limitsInParts();
             boolean mayLeave = deferral.mayLeave(advancedTo, parts.time(), parts.unreadSince());
-            parts.goOn(limits, mayLeave ? deferral.leavesFromBytes(limits) : Long.MAX_VALUE);
+            parts.goOn(
+                    limits,
+                    mayLeave ? deferral.leavesFromBytes(limits, advancedTo - parts.unreadSince()) : Long.MAX_VALUE);
         }
         return false;
     }

@@ -91,7 +91,10 @@ final class HoldMemory {
     }
 
     void onOverdue(RowsOverdue rows) {
-        overdue.add(rows.streamId());
+        if (view.catalog().isLive(rows.streamId())
+                && (!waits.isHeld(rows.streamId()) || waits.heldFrom(rows.streamId()) <= rows.at())) {
+            overdue.add(rows.streamId());
+        }
     }
 
     boolean boundsBursts(int streamId) {

@@ -6,6 +6,8 @@ import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.WindowClock;
 import dev.millrace.engine.time.rules.Level9;
+import dev.millrace.records.Watermark;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -63,7 +65,7 @@ final class WatermarkWaits {
 
     /**
      * The windows that it then closes are marked. Sources are given up together with a hold, whose end would otherwise free nothing. One that is
-     * nearer to the data than to the slowest is still awaited.
+     * nearer to the data than to the watermark is still awaited.
      */
     void cut(int streamId, Consumer<Decision> decide) {
         if (hasHoldToCut(streamId)) {
@@ -71,7 +73,11 @@ final class WatermarkWaits {
         }
         SourceWait wait = sourceWaitOf(streamId);
         if (wait != null) {
-            decide.accept(new Decision.GiveUpSources(streamId, wait.through() + wait.lagMs() / 2));
+            // One that was given up is awaited again once it speaks, though the watermark has passed it.
+            Watermark rule = Objects.requireNonNull(
+                    view.catalog().stream(streamId).schema().watermark());
+            long reached = Math.max(wait.through(), view.watermarks(streamId).at(view.time()) + rule.delayMs());
+            decide.accept(new Decision.GiveUpSources(streamId, reached + wait.lagMs() / 2));
         }
     }
 
