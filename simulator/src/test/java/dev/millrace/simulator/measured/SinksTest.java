@@ -1,5 +1,6 @@
 package dev.millrace.simulator.measured;
 
+import java.nio.charset.StandardCharsets;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -46,11 +47,12 @@ class SinksTest {
             victim.hold();
             victim.machine().kill();
             desk.world.runFor(10_000);
-            assertThat(posts(desk)).hasSizeGreaterThan(2);
-            assertThat(posts(desk).stream()
-                            .map(post -> List.of(post.key(), post.body()))
-                            .distinct())
-                    .hasSize(1);
+            // If the victim served the stream, the others tell of its stall.
+            var raises = posts(desk).stream()
+                    .filter(post -> !new String(post.body().toArray(), StandardCharsets.UTF_8).contains("\"delayed\""))
+                    .toList();
+            assertThat(raises).hasSizeGreaterThan(2);
+            assertThat(raises.stream().map(post -> List.of(post.key(), post.body())).distinct()).hasSize(1);
             victim.release();
             desk.world.runFor(5_000);
             send(desk, 7, 230);
