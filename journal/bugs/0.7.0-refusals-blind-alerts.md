@@ -10,6 +10,6 @@
 
 **Fix.** From level 10 they get the `delayed` notices of any stall that lasts about 2 s, from its start.
 
-**What is left.** `GET /v1/alarms` has no mark meanwhile.
+**What is left (XZ14).** `GET /v1/alarms` has no mark meanwhile. Its `gap` is also read by sinks, so to set it needs a look at what they then resolve.
 
 **Test.** `DelaysToldTest.anAlertHearsOfAStallThatGoesOn`.

@@ -10,6 +10,6 @@
 
 **Fix.** From level 10 the log notes each table that changes while it, or a stream that joins it, is delayed (`DelayedJoins`). The queries that join it get a `delayed` notice from the stall's start.
 
-**What is left.** It is told for all keys, and not only for those that changed.
+**What is left.** It is told for all keys, and not only for those that changed. A request that lay at a node which served nobody is told to all joins, since nothing says whether their tables changed meanwhile.
 
 **Test.** `DelaysToldTest.aJoinIsToldIfItsTableChangesWhileEitherSideIsDelayed`.

@@ -10,6 +10,6 @@
 
 **Fix.** From level 10, a step forward of most voters' clocks is a stall. The leader keeps windows open from its own step until the others have reported. The backlog stays marked for as long as stamps or `Request-Age` show it.
 
-**What is left.** A backlog with neither, which takes over 3 s to land, is not marked to its end. One suspended node that served nobody dates a request that lay there from its waking.
+**What is left (XZ13).** A backlog with neither, which takes over 3 s to land, is not marked to its end. One suspended node that served nobody dates a request that lay there from its waking. A fix could mark for as long as the step, and end that when the step is undone.
 
 **Test.** `DelaysToldTest.aStepForwardIsAStallSinceASuspendLooksTheSame`.

@@ -15,6 +15,6 @@
 **The last of these brought a bug,** which the model that wrote the judge of promise 9 found. A starting node dated a request by a view that was still replaying old ticks. The request then seemed to have been accepted long after, so its producer was struck off, and a later row was late with no mark.
 A node now dates its requests by its steady clock when it reports, and again when a slow one is acknowledged (`aRequestThatAStartingNodeTookDoesNotSeemToHaveGoneElsewhere`).
 
-**What is left.** A starting node with tokens cannot check one, and so still holds every stream for a producer that it refuses.
+A node that could not check a token held every stream in the same way. It now keeps the stream of each such request (`AccessTest`). Only line protocol, which names its streams in the body, still holds them all.
 
 **Tests.** `DelaysToldTest.aStartingNodeMarksOnlyTheStreamsWhoseRowsItRefuses`, and `ExpectedSendersTest.aNodeThatWakesMarksNothingForAProducerThatLeftIt` and `aProducerThatMovesToACrowdedNodeIsSeenToMove`.

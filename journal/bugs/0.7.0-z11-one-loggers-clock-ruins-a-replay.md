@@ -10,6 +10,6 @@
 
 **Fix.** From level 10, no jump is believed while another producer goes on with current rows. The voters keep the last eight such producers of each stream (`CurrentProducers`). The jump is believed when they follow, finish or pause, and is refuted when they take the stream forward.
 
-**What is left.** Rows with a fast clock that come through the same producer, in a request of their own, still look like a hole.
+**What is left (XZ11).** Rows with a fast clock that come through the same producer, in a request of their own, still look like a hole. Only the next request can tell, so a fix has to wait for that after every jump. It was not tried.
 
 **Test.** `ContradictedJumpsTest`.

@@ -3,6 +3,7 @@ package dev.millrace.mqtt;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.connector.Outage;
+import dev.millrace.testkit.KnownBug;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -185,6 +186,17 @@ class DeliveryTest implements Delivery.Ledger {
         assertThat(saved).hasSize(published);
         assertThat(losses).singleElement().asString().contains("skipped 65000 packet ids");
         assertThat(lostSince).isLessThanOrEqualTo(stoppedAt);
+    }
+
+    @Test
+    @KnownBug(value = "XZ15", shows = "losses told")
+    void aDropIsToldThoughNoLaterMessageComes() {
+        bookmark = bookmark.inNewSessionAt(0);
+        publish(50, false);
+        broker.drop(30);
+        drain();
+
+        assertThat(losses).as("losses told").isNotEmpty();
     }
 
     @Test

@@ -429,12 +429,12 @@ class AccessTest {
         scene.await(admin.revokeToken("ana"));
 
         scene.await(gates.get(2)
-                .admitProducer("ana")
+                .admitProducer("ana", null)
                 .thenCompose(session -> ingest(session, 2, null))
                 .handle((ack, refusal) -> true));
         scene.world.runFor(3000);
 
-        assertRefused(gates.get(2).admitProducer("ana"), ErrorCode.UNAUTHENTICATED);
+        assertRefused(gates.get(2).admitProducer("ana", null), ErrorCode.UNAUTHENTICATED);
         assertThat(scene.await(admin.read(stream, 0)).nextOffset() - 1)
                 .as("records taken from a revoked token")
                 .isZero();
@@ -624,13 +624,20 @@ class AccessTest {
         }
         scene.world.runFor(40_000);
         long sentAt = scene.world.wallMs();
-        assertRefused(gates.get(2).admitProducer(null), ErrorCode.UNAUTHENTICATED);
-        assertRefused(gates.get(2).admitProducer("guess"), ErrorCode.UNAVAILABLE);
+        assertRefused(gates.get(2).admitProducer(null, null), ErrorCode.UNAUTHENTICATED);
+        assertRefused(gates.get(2).admitProducer("guess", null), ErrorCode.UNAVAILABLE);
         scene.world.runFor(8000);
         assertThat(scene.await(scene.node(0).holds(stream))).noneMatch(hold -> hold.from() >= sentAt - 100);
 
-        scene.await(admit(0, FIRST).createToken(token("new", "new", Role.INGEST)));
-        assertRefused(gates.get(2).admitProducer("new"), ErrorCode.UNAVAILABLE);
+        scene.await(admit(0, FIRST).sql("CREATE STREAM other (id INT)", null));
+        scene.world.runFor(8000);
+        scene.await(admit(0, FIRST).createToken(token("newer", "newer", Role.INGEST)));
+        assertRefused(gates.get(2).admitProducer("newer", "other"), ErrorCode.UNAVAILABLE);
+        scene.world.runFor(8000);
+        assertThat(scene.await(scene.node(0).holds(stream))).noneMatch(hold -> hold.from() >= sentAt - 100);
+
+        scene.await(admit(0, FIRST).createToken(token("newest", "newest", Role.INGEST)));
+        assertRefused(gates.get(2).admitProducer("newest", stream.name().key()), ErrorCode.UNAVAILABLE);
         scene.world.runFor(8000);
         assertThat(scene.await(scene.node(0).holds(stream))).anyMatch(hold -> hold.from() >= sentAt);
     }

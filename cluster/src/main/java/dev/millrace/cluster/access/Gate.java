@@ -14,8 +14,8 @@ public interface Gate {
      */
     CompletableFuture<Session> admit(@Nullable String secret);
 
-    /** As {@link #admit}, for a request that brings records. */
-    default CompletableFuture<Session> admitProducer(@Nullable String secret) {
+    /** As {@link #admit}, for a request that brings records. The stream is null if only the body would name it. */
+    default CompletableFuture<Session> admitProducer(@Nullable String secret, @Nullable String stream) {
         return admit(secret);
     }
 

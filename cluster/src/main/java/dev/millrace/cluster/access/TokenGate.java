@@ -31,6 +31,9 @@ public final class TokenGate implements Gate {
 
     private record Visitor(String hash, CompletableFuture<Session> reply) {}
 
+    /** The stream is null if it is not known. */
+    private record Unchecked(String hash, @Nullable String stream) {}
+
     private final Backend node;
     private final Loop loop;
     private final Ticks ticks;
@@ -40,8 +43,8 @@ public final class TokenGate implements Gate {
     private final List<Visitor> waiting = new ArrayList<>();
     private boolean asking;
 
-    /** The hashes of producers that were refused because their tokens could not be checked. */
-    private final Set<String> unchecked = new LinkedHashSet<>();
+    /** The producers that were refused because their tokens could not be checked. */
+    private final Set<Unchecked> unchecked = new LinkedHashSet<>();
 
     /** Make it on the loop. The first token joins the cluster's when it is first shown, unless it was ever revoked. */
     public TokenGate(
@@ -90,16 +93,16 @@ public final class TokenGate implements Gate {
         return CompletableFuture.failedFuture(cutOff());
     }
 
-    /** A producer that is refused for want of a check holds the watermarks, but only once its token has proved good. */
+    /** A producer that is refused for want of a check holds its stream, but only once its token has proved good. */
     @Override
-    public CompletableFuture<Session> admitProducer(@Nullable String secret) {
+    public CompletableFuture<Session> admitProducer(@Nullable String secret, @Nullable String stream) {
         CompletableFuture<Session> admission = admit(secret);
         if (secret != null && (!admission.isDone() || admission.isCompletedExceptionally())) {
             var unused = admission.exceptionally(failure -> {
                 if (Futures.causeOf(failure) instanceof MillraceException refusal
                         && refusal.code().retryable()) {
                     String hash = Token.hashOf(secret);
-                    loop.execute(() -> noteUnchecked(hash));
+                    loop.execute(() -> noteUnchecked(new Unchecked(hash, stream)));
                 }
                 return null;
             });
@@ -124,9 +127,9 @@ public final class TokenGate implements Gate {
     }
 
     /** Past the limit, a good token could be among those that are not kept. */
-    private void noteUnchecked(String hash) {
+    private void noteUnchecked(Unchecked producer) {
         if (unchecked.size() < MOST_WAITING) {
-            unchecked.add(hash);
+            unchecked.add(producer);
         } else {
             node.watch(null, CompletableFuture.failedFuture(cutOff()));
         }
@@ -136,16 +139,15 @@ public final class TokenGate implements Gate {
         if (unchecked.isEmpty()) {
             return;
         }
-        boolean anyGood = unchecked.stream()
-                .map(hash -> isFirst(hash) && known.withHash(hash) == null ? first : known.withHash(hash))
-                .anyMatch(token ->
-                        token != null && token.isLive() && token.caller().has(Role.INGEST));
-        if (anyGood || known.isCurrent()) {
-            unchecked.clear();
-        }
-        if (anyGood) {
-            node.watch(null, CompletableFuture.failedFuture(cutOff()));
-        }
+        List<Unchecked> good =
+                unchecked.stream().filter(producer -> mayIngest(producer.hash)).toList();
+        unchecked.removeIf(producer -> known.isCurrent() || mayIngest(producer.hash));
+        good.forEach(producer -> node.watch(producer.stream, CompletableFuture.failedFuture(cutOff())));
+    }
+
+    private boolean mayIngest(String hash) {
+        Token token = isFirst(hash) && known.withHash(hash) == null ? first : known.withHash(hash);
+        return token != null && token.isLive() && token.caller().has(Role.INGEST);
     }
 
     private void enqueue(Visitor visitor) {

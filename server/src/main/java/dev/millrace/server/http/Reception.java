@@ -81,7 +81,7 @@ final class Reception {
         Client client = new Client(address, prefersToWait(request.headers()));
         String secret = secretIn(request.headers());
         CompletableFuture<Session> admission = bringsRecords(route)
-                ? site.gate().admitProducer(secret)
+                ? site.gate().admitProducer(secret, request.names().isEmpty() ? null : request.name())
                 : site.gate().admit(secret);
         return admission.isDone()
                 ? admission.thenApply(session -> open(route, request.by(session.from(client))))

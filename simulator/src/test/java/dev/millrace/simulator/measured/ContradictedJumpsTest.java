@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.simulator.check.Repeatable;
+import dev.millrace.testkit.KnownBug;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -65,6 +67,15 @@ final class ContradictedJumpsTest {
         }
 
         assertThat(watermark()).isGreaterThan(reached + jumpMs - 3_000);
+    }
+
+    @Test
+    @KnownBug(value = "XZ11", shows = "late rows")
+    void norIfTheHeadEndPassesTheLoggersRowsOn() {
+        replay(3, 30);
+        send("head end", reached + HOURS);
+
+        assertThat(replay(3, 30)).as("late rows").isZero();
     }
 
     private int replay(int requests, long pauseMs) {

@@ -11,6 +11,7 @@ import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.fleet.Host;
+import dev.millrace.testkit.KnownBug;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -140,15 +141,18 @@ final class DelaysToldTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"stream", "table", "idle", "unchanged"})
+    @ValueSource(strings = {"stream", "table", "idle", "first", "unchanged"})
     void aJoinIsToldIfItsTableChangesWhileEitherSideIsDelayed(String frozen) {
         ward = new Ward(3, JOINED).checkingSnapshots();
         boolean isOfTable = frozen.equals("table") || frozen.equals("idle");
-        ward.gateway("gateway", () -> isOfTable ? ward.well : ward.sick, 60_000, 1_000, 0);
+        ward.gateway("gateway", () -> isOfTable || frozen.equals("first") ? ward.well : ward.sick, 60_000, 1_000, 0);
         if (frozen.equals("table")) {
             send(ward.sick, "t", null, "{\"kw\":1,\"hi\":2}");
         }
         long from = freezeAfter(5_000);
+        if (frozen.equals("first")) {
+            ward.read(ward.sick, null);
+        }
         ward.runFor(2_000);
         if (!frozen.equals("unchanged")) {
             send(isOfTable ? ward.sick : ward.well, "t", null, "{\"kw\":1,\"hi\":3}");
@@ -212,6 +216,41 @@ final class DelaysToldTest {
 
         assertThat(ward.view().catalog().findLives("later").get(0).completeFrom())
                 .isBetween(ward.now() + 29_000, ward.now() + 30_000);
+    }
+
+    /** To the cluster, a suspend is a step of its clocks and then a backlog. */
+    @Test
+    @KnownBug(value = "XZ13", shows = "the windows of the backlog")
+    void aSlowBacklogAfterASuspendIsMarkedToItsEnd() {
+        ward = new Ward(3, PLAIN);
+        ward.gateway("gateway", () -> ward.well, 60_000, 1_000, 0);
+        ward.runFor(5_000);
+        long from = ward.now();
+        stepAllClocks(20_000);
+        for (int request = 0; request < 100; request++) {
+            ward.send(() -> ward.well, new ProducerNumber("backlog", request), List.of(from, from), 60_000, () -> {});
+            ward.runFor(100);
+        }
+        ward.runFor(2_000);
+
+        assertThat(ward.distortedAndUnmarked(from, from + 10_000, 7, 13))
+                .as("the windows of the backlog")
+                .isEmpty();
+    }
+
+    @Test
+    @KnownBug(value = "XZ14", shows = "what is raised has a mark")
+    void whatIsRaisedHasAMarkWhileNothingGetsThrough() {
+        ward = new Ward(3, PLAIN + "CREATE ALARM high ON s RAISE WHEN kw > 5;");
+        ward.gateway("gateway", () -> ward.sick, 60_000, 1_000, 0);
+        ward.runFor(3_000);
+        ward.kill(ward.sick);
+        ward.runFor(10_000);
+
+        List<ResultLine> lines = ward.desk.await(ward.well.node().raised(List.of("high")));
+        assertThat(Desk.only(ResultLine.Raised.class, lines).get(0).keys().gap())
+                .as("what is raised has a mark")
+                .isTrue();
     }
 
     private void stepAllClocks(long ms) {

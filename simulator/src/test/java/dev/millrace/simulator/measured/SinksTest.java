@@ -1,6 +1,5 @@
 package dev.millrace.simulator.measured;
 
-import java.nio.charset.StandardCharsets;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +10,7 @@ import dev.millrace.simulator.fleet.Host;
 import dev.millrace.simulator.fleet.Shape;
 import dev.millrace.simulator.fleet.Webhooks;
 import dev.millrace.simulator.fleet.Webhooks.Answer;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashSet;
@@ -52,7 +52,10 @@ class SinksTest {
                     .filter(post -> !new String(post.body().toArray(), StandardCharsets.UTF_8).contains("\"delayed\""))
                     .toList();
             assertThat(raises).hasSizeGreaterThan(2);
-            assertThat(raises.stream().map(post -> List.of(post.key(), post.body())).distinct()).hasSize(1);
+            assertThat(raises.stream()
+                            .map(post -> List.of(post.key(), post.body()))
+                            .distinct())
+                    .hasSize(1);
             victim.release();
             desk.world.runFor(5_000);
             send(desk, 7, 230);

@@ -216,8 +216,14 @@ public final class HoldRule {
         boolean isTold = recovery.isStalledSince(stream.id(), from + Patience.STALL_MS, time);
         if (takesRecords(stream) && from < view.sealedThrough() && !isTold) {
             make.accept(new Change.EarlierDelay(stream.id(), new Gap(from, view.sealedThrough())));
-            if (stream.schema().isTable() && view.follows(Level10.ALL_THAT_A_DELAY_MAY_CHANGE_IS_TOLD)) {
-                make.accept(new Change.JoinsDelayed(stream.id(), new Gap(from, Lane.WHOLE_SECONDS.epochEnd(time))));
+            if (view.follows(Level10.ALL_THAT_A_DELAY_MAY_CHANGE_IS_TOLD)) {
+                // Nothing says whether a table changed meanwhile.
+                Gap waited = new Gap(from, Lane.WHOLE_SECONDS.epochEnd(time));
+                view.catalog().tables().stream()
+                        .filter(table -> isLive(table.id())
+                                && (table.id() == stream.id()
+                                        || table.joinedBy().contains(stream.id())))
+                        .forEach(table -> make.accept(new Change.JoinsDelayed(table.id(), waited)));
             }
         }
     }
