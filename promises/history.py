@@ -2,7 +2,7 @@
 
 | Kind | Is |
 |---|---|
-| `run` | The nodes' URLs and the streams |
+| `run` | The nodes' URLs, the streams, and the cluster's level as the alarms were created |
 | `request` | An ingest request's rows, stream and purpose, written before it is first sent |
 | `attempt` | One sending of a request, when it was written, and its reply |
 | `life` | The acknowledged CREATE of a query or an alarm |

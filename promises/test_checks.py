@@ -28,7 +28,7 @@ def sound_history():
     """Requests a and b are accepted at 1005 and 1025, and c is refused. Query q counts them, and is dropped at 1050."""
     events = defaultdict(list)
     add = partial(_add, events)
-    add("run", urls=["n"], stream="s", brief_stream="brief", brief_query="q", replay_stream="replay")
+    add("run", level=10, urls=["n"], stream="s", brief_stream="brief", brief_query="q", replay_stream="replay")
     add("life", name="q", template="fine", stream="s", starts_at=1000, sent=990, got=1001)
     add("drop", name="q", ends_at=1050, sent=1040, got=1051)
     log = []
@@ -209,6 +209,12 @@ _BROKEN = _all(
 )
 
 
+def _sum_changes_in_a_partial_window(level, **marks):
+    rows = [{"small": 3, "alarm": "raised", "at": 2000, "since": 2000, "total": 1001.0}]
+    alarm = _all(_life("w", "heavy_second", 1005), _window("w", 1000, 2000, rows=rows, partial=True, **marks))
+    return _all(_set("run", 0, level=level), _ticked_at(1500), _ticked_at(2000), alarm)
+
+
 def _marked_before_a_hold(lead, *calls):
     """A marked window ends at 1400, and a hold begins that much later. Each call is a pulse's (sent, got, status)."""
     pulses = (_adding("pulse", node="n", sent=sent, got=got, status=status) for sent, got, status in calls)
@@ -338,6 +344,8 @@ FORGERIES = [
     ("only_gaps_mark_windows", _set_line(0, gap=True)),
     ("only_gaps_mark_windows", _set_line(4, gap=True, window_end=1270)),
     ("only_gaps_mark_windows", _all(_held(-40_000, -19_000), _set("attempt", 4, status=404), _set_line(4, gap=True))),
+    ("only_gaps_mark_windows", _sum_changes_in_a_partial_window(9, gap=True)),
+    ("presumed_verdicts_are_marked", _sum_changes_in_a_partial_window(10)),
     ("held_up_rows_mark_timers", _held(1200, 4000)),
     (
         "only_gaps_mark_windows",
@@ -470,6 +478,12 @@ class ChecksTest(unittest.TestCase):
         events = sound_history()
         _all(_outage(1000, 5000), _tail_gives_up(printed=0), _replaced(handover=2000))(events)
         self.assertFalse({"tail_keeps_trying", "handovers_come_when_due"} & violated(events))
+
+    def test_a_sums_change_in_a_partial_window_has_the_mark_of_its_level(self):
+        for forge in (_sum_changes_in_a_partial_window(9), _sum_changes_in_a_partial_window(10, gap=True)):
+            events = sound_history()
+            forge(events)
+            self.assertFalse({"only_gaps_mark_windows", "presumed_verdicts_are_marked"} & violated(events))
 
     def test_a_new_term_excuses_a_mark(self):
         events = sound_history()

@@ -13,6 +13,8 @@ from .ticks import overlapping
 
 # How long a slow or silent node may go unnoticed.
 NOTICE_MS = 1000
+# From this level on, a verdict that rests on a sum's sign is marked.
+SIGNS_LEVEL = 10
 
 
 def late_rows_are_counted(evidence):
@@ -231,7 +233,14 @@ def _may_delay(evidence, start, end):
 
 def _rests_on_a_sign(evidence, line):
     """The rows before an alarm's partial window could turn its sum, so a change there is marked for that alone."""
-    return "partial" in line and isinstance(ALARMS.get(evidence.life_of(line).template), OnWindows)
+    is_on_a_sum = isinstance(ALARMS.get(evidence.life_of(line).template), OnWindows)
+    return "partial" in line and is_on_a_sum and getattr(evidence.run, "level", 0) >= SIGNS_LEVEL
+
+
+def presumed_verdicts_are_marked(evidence):
+    for line, _ in _windows(evidence):
+        if _rests_on_a_sign(evidence, line):
+            yield unless("gap" in line, lambda: f"{line['query']} at {line['window_end']} is partial, with no mark")
 
 
 def only_gaps_mark_windows(evidence):
@@ -303,6 +312,7 @@ CHECKS = [
     slow_requests_mark_their_windows,
     losses_have_a_cause,
     alarms_tell_of_marked_windows,
+    presumed_verdicts_are_marked,
     only_gaps_mark_windows,
     every_gap_marks_its_windows,
     marks_reach_enclosing_windows,

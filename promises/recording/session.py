@@ -1,6 +1,7 @@
 """A run from start to end: define, load, and then read everything back from every node."""
 
 from functools import partial
+from random import Random
 
 from .. import api, layers
 from . import kafka, readers, tools
@@ -20,7 +21,8 @@ def record(urls, seed, recorder, meanwhile, broker=None):
     """Loads the cluster while `meanwhile()` runs. When that returns, every node must be on its way back."""
     run = Run(urls, seed, recorder)
     names = ("urls", "stream", "brief_stream", "brief_query", "replay_stream")
-    recorder.write("run", **{name: getattr(run, name) for name in names})
+    upgrade = run.final_reply("the level", Random(seed), lambda url: api.call(url, "GET", "/v1/upgrade"))
+    recorder.write("run", level=upgrade.body["level"], **{name: getattr(run, name) for name in names})
     Definer(run).set_up(run.random())
     run.spawn(run.note_own_pauses)
     _start_writers(run)

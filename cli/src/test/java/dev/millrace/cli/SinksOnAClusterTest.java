@@ -270,7 +270,8 @@ class SinksOnAClusterTest {
 
     /** As Alertmanager tells its webhook. */
     private static String alert(String status, int meter) {
-        return "{\"status\":\"" + status + "\",\"labels\":{\"alertname\":\"outage\",\"meter_id\":\"" + meter + "\"";
+        return "{\"status\":\"" + status + "\",\"labels\":{\"alertname\":\"outage\",\"meter_id\":\"" + meter
+                + "\",\"millrace_episode\":\"";
     }
 
     private void send(LocalCluster cluster, String rows) throws IOException {
