@@ -4,7 +4,7 @@
 
 Release 0.6.0 broke promise 9 in a dozen ways, and every checker passed it. Three checkers each had their own idea of which node serves a stream, and each had
 been narrowed to fit the product: a producer was gone once it had tried another node, a refusal never counted, and a window that held a whole wait needed no mark.
-Their producers also had one habit each. So the judge was written from the contract and the HTTP reference alone, by someone who did not read the product's rule.
+Their producers also had one habit each. So the judge was written from the contract and the HTTP reference alone, by a model that did not read the product's rule.
 
 ## Options
 

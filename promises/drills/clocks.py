@@ -32,7 +32,7 @@ class _Clocks:
 
 
 def passing_clock_steps(site):
-    """P24. Steps that are undone within 5 minutes change nothing."""
+    """P24. Steps that are undone within 5 minutes move no window."""
     clocks = _Clocks(site)
     with site.cluster() as cluster, Steady(cluster) as load:
         since = api.now()

@@ -1,0 +1,59 @@
+# Changed tests of 0.7.0
+
+This is an independent reading by a model, which wrote none of these changes. It covers every test and check of release 0.6.0 (c33afcb2) that lost or changed lines, through 52fcfa53. It ran only the checks that it tightened itself.
+
+## Looser
+
+| Check | Change | What would be as strict |
+|---|---|---|
+| `LargeHistoryTest`, `SlowStartTest` | They run only at level 9. `DivisibleStepTest` has level 10, but lacks their alarm on windows, their few meters with thousands of windows, and their leader that pauses in mid-load | Run the cases that stop no query at both levels |
+| `HeldStateTest.norAtLevelNine...` | It asked that the hold was still on when it looked. That failed, and it now asks that the hold outlasted the landing. It also runs only at level 9, since only refusals kept out keys that can never fit | Find what cuts the hold sooner than 0.6.0 did, and put the line back |
+| `LargeHistoryIngestTest` | Its part is now taken whole, so nothing tests how `ingest` halves a refused one | A unit test of `Pieces` |
+| `LandedDelaysTest` | It was deleted with the sparing of windows ([Z2](../bugs/0.7.0-z2-window-spared-with-rows-missing.md)). Its successor has one stall of 3 s, where it had pauses of 600 ms and a kill. It also asserted that all other windows are unmarked and exact | Restore it, and expect a mark on just the windows that overlap a delay |
+| The simulator's `ToldOfStalls` | It allows `delayed` notices for alarms, alerts and joins, and demands none of them. `DelaysToldTest` has single cases | Demand them, as it does for windows |
+| `SinksTest.aRaiseIsTriedAgain...` | It passes over each post that has a `delayed` notice, whatever else is in it | Pick the posts that have the raise, and require that all others are such notices |
+| `LateFinalizeTest`, `OutdatedQueriesTest` | Three checks went that statements wait for level 9. No cluster of this release is below that level, but the refusals are still in the product | Delete those refusals |
+| `Ward`, which is new in this release | All its tests but one lost the comparison of voters' snapshots, to save time | Leave it out only in the runs of minutes |
+
+## Looser, and since tightened
+
+| Check | Change | Now |
+|---|---|---|
+| The promise checker's `only_gaps_mark_windows` | It allowed a mark on a sum's change in a partial window at any level, and required it at none | The history has the cluster's level. The mark is a violation below level 10, and `presumed_verdicts_are_marked` requires it from there. Each has a forgery, and a run of 10 s on three real nodes met the case |
+| `SinksOnAClusterTest.alert` | It allowed any labels after `meter_id` | `millrace_episode` must be the next |
+
+## Changed with the product's rule
+
+| Check | The rule | What it demands now |
+|---|---|---|
+| `WindowAlarmTest`, the simulator's `SerialAlarm` | A verdict that rests on a sum's sign is marked, and a sum of 0 may take either sign ([V1](../bugs/0.7.0-v1-verdicts-on-incomplete-windows.md)) | Just those marks. `SerialAlarm` was changed after two seeds failed, by the model that changed the product, but is still an exact reference |
+| `AbsentNodesTest`, three cases | A sender with no pace lapses ([Z8](../bugs/0.7.0-z8-finished-sender-blinds-an-alarm.md)) | The same, of a sender that keeps a pace. `ExpectedSendersTest` has the one that does not |
+| `ClockStepTest` | A step forward is a stall, since [a suspend looks the same](../bugs/0.7.0-suspend-piles-up-unmarked.md) | Two to four marks within 4 s of that step, none for the other steps, and the same values |
+| `StallNoticesTest` | [Alerts hear of a long stall](../bugs/0.7.0-refusals-blind-alerts.md) | An exact list, with two more names |
+| `AccessTest` | A token that cannot be checked holds only its request's stream ([Z10](../bugs/0.7.0-z10-nodes-mark-streams-they-did-not-delay.md)) | The same hold, and none for another stream's producer |
+| `ProducerTest` | A producer says that it has finished | The same, after answering that request |
+| `ConditionsTest` | Remembered points are in no share ([F6](../bugs/0.7.0-f6-remembered-points-stop-alarms.md)) | The same bounds, on the sequencer's own count |
+| `BackfillTest` | `apply` [never shortens a retention](../bugs/0.7.0-apply-shortens-a-retention.md) | The refusal, and all else as before |
+| `CommandsTest` | Only a whole header empties a table ([J4](../bugs/0.7.0-j4-failed-export-empties-a-table.md)) | The refusal, and then the empty table |
+| `RegularScannerTest` | A lone column's name may be a header ([J10](../bugs/0.7.0-j10-repeated-header-becomes-a-row.md)) | That file is left to the full parser, and another value still scans |
+| `PointFingerprintsTest` | A point's fields follow its place ([J8](../bugs/0.7.0-j8-fields-after-a-cut-are-rejected.md)) | The same of the series and the stamp |
+| `SinksOnAClusterTest`, the sink of many | Each episode has a label ([Q1](../bugs/0.7.0-q1-second-outage-pages-nobody.md)) | The exact labels, with that one |
+| `LateFinalizeTest`, `StoredShapesTest` | The release before is 0.6.0 | The same, of its folders and messages |
+
+## As strict, or stricter
+
+| Check | Change |
+|---|---|
+| `KeptStatesTest` | The last backup must be kept too, and a restored cluster must have expired nothing after 10 s |
+| `HeldStateTest`, three cases of backlogs, and `WindowAlarmTest`'s table of gaps | They run at levels 9 and 10 |
+| Python's controller, unclosed producer and forked child | They moved to other files. The controller also meets an alarm that starts afresh |
+| `OutdatedQueriesTest` | Its older alarms come from a kept folder, and it opens 0.6.0's too |
+| `GapVerdictFuzzTest`, `TableTest`, `RecordFileTest`, `InitTest`, `RepeatedPointsTest`, `SinkSqlTest`, `BackupCommandTest`, Python's values that cannot be sent | They gain cases, and their helpers or calls changed |
+| `CheckReviewTest`, `DataClockTest`, `NotOurDelay`, `AlarmRig`, `TestStream`, `Alertmanager`, `AlertmanagerModel` | A signature, a field or an option changed, and no assertion |
+
+## Caveats that were added to the manual
+
+Most name a bug that has a marked test and a row in the known issues. These two have neither.
+
+- [Failures](../../docs/failures.md#copies-of-data-folders) says to stop a voter that was cut off and declared lost before restoring the others. That restore is caught by 0.6.0, and the [fix of L51](../bugs/0.7.0-l51-voters-vouch-for-a-folder.md) lets it pass untold.
+- [Sinks](../../docs/sinks.md#each-raise-pages) says that a key's later outage may page nobody if the receiver refuses to list its alerts. So Q1 is still open there.
