@@ -23,3 +23,6 @@ A staged table knows which columns no change has given. Its saved copy ends in a
 
 **What the first fix missed.** A model testing it found that `ingest` encodes the rest of a part again when it resumes in the middle of one, which made the NULLs real. `run` encodes all its rows again too. Both now pass on what was left out,
 and `CommandsTest` and `RunCommandTest.aTableKeepsAColumnThatAFilesHeaderLeavesOut` have the cases.
+
+Seed 7000009 then ended a node. The list in a saved copy was in the place of an `UPDATE`'s kept columns, and an empty table is read with the columns that its reader knows, which were fewer. The list is now where no reader looks at it
+for a change with no rows, so a node of 0.6.0 is safe from it too. `TableTest.anEmptyTableThatHasGainedAColumnIsReadByANodeThatHasYetToHearOfIt` has the case.

@@ -38,7 +38,11 @@ final class SavedChanges {
             flush();
             since = change.since();
         }
-        Arrays.stream(change.kept()).forEach(given::clear);
+        if (change.rows().length() == 0) {
+            // A table with no rows is read with its reader's columns, which may be fewer than these.
+            Arrays.stream(change.skipped()).forEach(given::clear);
+            return;
+        }
         ChangeReader reader = new ChangeReader(table.schema(), change, Merging.NONE);
         while (reader.next(table)) {
             if (!gather(reader)) {

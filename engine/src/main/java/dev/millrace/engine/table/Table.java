@@ -299,7 +299,7 @@ public final class Table {
     }
 
     /** Gives everything from the horizon on, in pieces that each last only until the next. It is the same each time. If some
-     * columns have never been given, a last change with no rows keeps them. */
+     * columns have never been given, a last change with no rows lists them as skipped. */
     public void encode(Consumer<Bytes> sink) {
         int rows = versions.ends()[versions.newest()] - garbage();
         // Release 0.1.0 counted the changes where this zero is.
@@ -319,7 +319,7 @@ public final class Table {
         });
         int[] neverGiven = columnsNeverGiven().toArray();
         if (neverGiven.length > 0) {
-            CHANGE.write(new TableChange(Long.MAX_VALUE, Bytes.EMPTY, new int[0], neverGiven), part);
+            CHANGE.write(new TableChange(Long.MAX_VALUE, Bytes.EMPTY, neverGiven, new int[0]), part);
         }
         sink.accept(part.view());
     }

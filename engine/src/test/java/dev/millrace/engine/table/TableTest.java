@@ -160,6 +160,13 @@ class TableTest {
     }
 
     @Test
+    void anEmptyTableThatHasGainedAColumnIsReadByANodeThatHasYetToHearOfIt() {
+        Table wider = Table.empty(SCHEMA.plus(new Column(Name.unquoted("added"), ColumnType.INT)));
+
+        assertThat(readBack(wider).rowCountAt(Long.MAX_VALUE)).isZero();
+    }
+
+    @Test
     void aReaderKeepsItsVersionWhileAnotherThreadWrites() {
         int keys = 2000;
         int last = 1500;
