@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.millrace.connector.Source;
 import dev.millrace.server.runtime.FreePorts;
 import dev.millrace.testkit.KnownBug;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -49,6 +50,29 @@ class MqttLossSpansTest extends MqttFixture {
         });
 
         assertThat(Logs.lossesOf(client, "upgraded")).as("losses").anyMatch(notice -> notice.covers(stoppedAt));
+    }
+
+    @Test
+    @KnownBug(value = "XG1", shows = "what is told of the drop", seconds = 240)
+    void aDropIsToldThoughNoMessageFollowsIt() throws Exception {
+        broker.close();
+        broker = Mosquitto.withDefaults(dir, FreePorts.inARow(1));
+        create("gasps");
+        ChildJvm connector = connect("gasps", broker.url());
+        connector.awaitOutput("Reading");
+        broker.publish("meters/1", "{}");
+        await(() -> Logs.sizeOf(client, "gasps") == 1);
+        connector.stop();
+        long stoppedAt = nowOf("gasps");
+        broker.publish("meters/1", false, Stream.generate(() -> "{}").limit(3_000));
+        connector.start();
+        await(() -> Logs.sizeOf(client, "gasps") > 1_000);
+        long patientUntil = nowOf("gasps") + 20_000;
+        Supplier<String> told = () -> Logs.column(client, "gasps_rejected", "reason").toString();
+        await(() -> told.get().contains("has skipped") || nowOf("gasps") > patientUntil);
+
+        assertThat(told.get()).as("what is told of the drop").contains("has skipped");
+        await(() -> Logs.lossesOf(client, "gasps").stream().anyMatch(notice -> notice.covers(stoppedAt)));
     }
 
     @Test

@@ -3,7 +3,9 @@ package dev.millrace.client;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.millrace.records.ErrorCode;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -22,6 +24,7 @@ final class FakeNode implements AutoCloseable {
     private final HttpServer server;
     private final BlockingQueue<Received> requests;
     private final AtomicInteger probes = new AtomicInteger();
+    private volatile int bytesPerSecond = Integer.MAX_VALUE;
     private volatile boolean answersProbes = true;
     private volatile @Nullable String firstHome;
     private volatile String stream =
@@ -40,8 +43,7 @@ final class FakeNode implements AutoCloseable {
     }
 
     private void receive(HttpExchange exchange) throws IOException {
-        Received request =
-                new Received(this, exchange, exchange.getRequestBody().readAllBytes());
+        Received request = new Received(this, exchange, read(exchange.getRequestBody()));
         boolean describes = request.path().matches("/v1/streams/[^/]+");
         if (request.path().equals("/v1/home")) {
             if (answersProbes) {
@@ -53,6 +55,27 @@ final class FakeNode implements AutoCloseable {
             probes.addAndGet(describes ? 0 : 1);
             request.reply(200, describes ? stream : "{}");
         }
+    }
+
+    private byte[] read(InputStream body) throws IOException {
+        ByteArrayOutputStream all = new ByteArrayOutputStream();
+        while (true) {
+            byte[] part = body.readNBytes(bytesPerSecond);
+            all.writeBytes(part);
+            if (part.length < bytesPerSecond) {
+                return all.toByteArray();
+            }
+            try {
+                Thread.sleep(1_000);
+            } catch (InterruptedException e) {
+                throw new IOException(e);
+            }
+        }
+    }
+
+    /** As over a slow link. */
+    void readEachSecond(int bytes) {
+        bytesPerSecond = bytes;
     }
 
     void nameFirstHome(FakeNode home) {

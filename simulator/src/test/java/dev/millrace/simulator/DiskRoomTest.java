@@ -11,6 +11,7 @@ import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.fleet.Shape;
 import dev.millrace.simulator.world.FakeDisk;
+import dev.millrace.testkit.KnownBug;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -89,6 +90,28 @@ final class DiskRoomTest {
         scene.world.runFor(120_000);
 
         assertThat(batchBytes()).isLessThan(before / 10);
+    }
+
+    @Test
+    @KnownBug(value = "XL1", shows = "the bytes of records after the drop")
+    void soDoTheyOnDisksThatSomethingElseHasFilled() {
+        create("other", YEAR);
+        create("r", YEAR);
+        for (int round = 0; round < 20; round++) {
+            ingest(0, round % 2 == 0 ? "r" : "other", MEGABYTE, null);
+        }
+        scene.world.runFor(30_000);
+        long before = batchBytes();
+        for (int node = 0; node < 4; node++) {
+            FakeDisk disk = scene.machine(node).disk();
+            disk.setCapacityBytes(disk.usedBytes() + 10 * MIB);
+        }
+        scene.world.runFor(12_000);
+
+        scene.sql(0, "DROP STREAM r");
+        scene.world.runFor(120_000);
+
+        assertThat(batchBytes()).as("the bytes of records after the drop").isLessThan(before * 3 / 4);
     }
 
     /** The power fails at several moments while the files are written again. */
