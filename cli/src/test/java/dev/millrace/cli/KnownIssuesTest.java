@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 class KnownIssuesTest {
     private static final Path ROOT = Path.of("..");
     private static final Pattern MARK = Pattern.compile("(?m)^ *(?:@Known|known)Bug\\((?:value = )?\"(\\w+)\"");
-    private static final Pattern ROW = Pattern.compile("(?m)^\\| ([A-Z]\\d+) \\|.*\\|(.*)\\|$");
+    private static final Pattern ROW = Pattern.compile("(?m)^\\| ([A-Z]+\\d+) \\|.*\\|(.*)\\|$");
     private static final Pattern CODE = Pattern.compile("`([^`]+)`");
 
     @Test

@@ -68,7 +68,8 @@ class MqttLossSpansTest extends MqttFixture {
         connector.start();
         await(() -> Logs.sizeOf(client, "gasps") > 1_000);
         long patientUntil = nowOf("gasps") + 20_000;
-        Supplier<String> told = () -> Logs.column(client, "gasps_rejected", "reason").toString();
+        Supplier<String> told =
+                () -> Logs.column(client, "gasps_rejected", "reason").toString();
         await(() -> told.get().contains("has skipped") || nowOf("gasps") > patientUntil);
 
         assertThat(told.get()).as("what is told of the drop").contains("has skipped");

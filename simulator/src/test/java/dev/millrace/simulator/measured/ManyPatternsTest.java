@@ -45,7 +45,9 @@ final class ManyPatternsTest {
         ShardMap map = desk.view(0).shardMap();
         assertThat(map.workingForks()).as("the costly one's forks").isNotEmpty();
         assertThat(map.workingForks())
-                .filteredOn(fork -> map.foldedAfter(fork.shard(), fork.queryIds(), desk.now()).size() > 1)
+                .filteredOn(fork -> map.foldedAfter(fork.shard(), fork.queryIds(), desk.now())
+                                .size()
+                        > 1)
                 .as("the forks that hold both patterns")
                 .isEmpty();
     }
