@@ -22,6 +22,8 @@ The folder then counts as an original, and the rules of elections are as they we
 - A node that was killed has no such end, and looks like a copy of a running node. Two of three, killed and given `chown`, still need `accept-loss`.
 - When all nodes restart nobody can vouch, and a possible loss is told.
 - One restore that was caught is now taken for `chown`. The third voter runs but is cut off, is declared lost, and the two go on without it. Both are then restored to copies from the stop before that, and the third is let back in without a restart.
+  That is XL51, and `ChangedOwnersTest.norForARestoreThatItMissedWhileItWasCutOffAndDeclaredLost` shows it. A limit on the voucher's silence alone would not close it, since a voter can be declared lost after a second.
+  The design that would is a lease: no vouch after a silence of W, and no start that was stopped in order is introduced without a lost voter until W has passed. That delays `declare-lost` by W, and was not built.
 
 **Cost.** One more sync as a voter stops, and a round trip before a voter that looks like a copy is introduced.
 

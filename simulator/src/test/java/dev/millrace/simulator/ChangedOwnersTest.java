@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.millrace.cluster.Node;
 import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Member;
 import dev.millrace.simulator.fleet.Host;
 import dev.millrace.simulator.world.FakeDisk;
+import dev.millrace.testkit.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -64,6 +66,32 @@ class ChangedOwnersTest {
         startOthersOn(folders);
 
         assertStopped();
+    }
+
+    @KnownBug(value = "XL51", shows = "an acknowledged record is gone, untold")
+    @Test
+    void norForARestoreThatItMissedWhileItWasCutOffAndDeclaredLost() {
+        List<FakeDisk.Image> old = stopOthers();
+        String third = scene.machine(0).address();
+        scene.world.network().isolate(third);
+        startOthersOn(old);
+        scene.await(scene.node(1).setStanding(third, Member.Standing.LOST).exceptionally(unanswered -> null));
+        scene.world.runFor(10_000);
+        scene.await(scene.node(1).setStanding(third, Member.Standing.LOST).exceptionally(unanswered -> null));
+        scene.world.runFor(10_000);
+        scene.await(scene.ingest(1, 1, 1));
+        stopOthers();
+        scene.world.network().heal();
+        startOthersOn(old);
+        scene.world.runFor(10_000);
+        Node node = (Node) scene.node(1);
+        boolean goesOn = scene.await(node.status().handle((status, refusal) -> refusal == null));
+
+        assertThat(goesOn
+                        && node.view().nextOffset(0) == 0
+                        && node.view().losses().isEmpty())
+                .as("an acknowledged record is gone, untold")
+                .isFalse();
     }
 
     private List<FakeDisk.Image> stopOthers() {
