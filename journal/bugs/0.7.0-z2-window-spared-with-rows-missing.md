@@ -12,4 +12,4 @@
 
 **Cost.** A short stall marks about 63 windows of a minute that slide by a second, as in 0.5.0, and not 7.
 
-**Test.** `StuckRequestsTest.aWindowThatHoldsAWholeStallIsMarked`. It replaces `LandedDelaysTest`, which asserted the sparing.
+**Test.** `StuckRequestsTest.aWindowThatHoldsAWholeStallIsMarked`. `LandedDelaysTest` asserted the sparing, and now wants every window that meets a delay marked, and no other.
