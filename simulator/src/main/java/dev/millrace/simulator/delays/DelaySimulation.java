@@ -5,6 +5,7 @@ import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.status.ClusterStatus;
 import dev.millrace.cluster.view.StatementResult;
+import dev.millrace.judge.Fault;
 import dev.millrace.judge.Feed;
 import dev.millrace.judge.Finding;
 import dev.millrace.judge.Judge;
@@ -42,8 +43,9 @@ public final class DelaySimulation {
     private static final long LIMIT_MS = 120_000;
     private static final long REPLAY_BEHIND_MS = 3_600_000;
 
+    final Fleet fleet;
+
     private final World world;
-    private final Fleet fleet;
     private final Dice dice;
     private final Operator operator;
     private final History heard = new History();
@@ -51,17 +53,18 @@ public final class DelaySimulation {
     private final List<Query> queries = new ArrayList<>();
     private final List<Gateway> gateways = new ArrayList<>();
 
-    private DelaySimulation(long seed, Consumer<String> trace) {
-        world = new World(seed);
-        fleet = new Fleet(
-                world, Shape.ofNodes(new Dice(world.random()).oneOf(List.of(1, 3, 3, 3, 3, 3, 3, 5, 5, 5))), trace);
+    DelaySimulation(World world, int nodes, Consumer<String> trace) {
+        this.world = world;
+        fleet = new Fleet(world, Shape.ofNodes(nodes), trace);
         dice = fleet.dice();
         operator = new Operator(fleet);
     }
 
     /** Throws an {@link AssertionError} if a promise is broken. The trace has the lesser faults too. */
     public static Simulation.Summary run(long seed, Consumer<String> trace) {
-        DelaySimulation simulation = new DelaySimulation(seed, trace);
+        World world = new World(seed);
+int nodes = new Dice(world.random()).oneOf(List.of(1, 3, 3, 3, 3, 3, 3, 5, 5, 5));
+DelaySimulation simulation = new DelaySimulation(world, nodes, trace);
         Recording recording = simulation.record();
         Verdict verdict = Judge.of(recording);
         trace.accept(verdict.report());
@@ -93,7 +96,7 @@ public final class DelaySimulation {
             addStreams(dice.chance(0.2) ? List.of("s" + i, "twin" + i) : List.of("s" + i), hasRareSenders);
         }
         long begunAt = world.wallMs();
-        List<Follower> followers = new ArrayList<>(follow());
+        List<Follower> followers = follow();
         Stalls stalls = new Stalls(fleet, this::awaitReady);
         world.runFor(dice.between(5_000, 20_000));
         for (int i = dice.between(2, 4); i > 0; i--) {
@@ -107,6 +110,12 @@ public final class DelaySimulation {
             world.runFor(Math.max(0, begunAt + 2 * Habit.RARE_MS - 1000 - world.wallMs()));
             stalls.causeOne(10_000);
         }
+        return finish(followers, stalls.faults());
+    }
+
+    /** Lets the backlogs land, and reads everything back. */
+    Recording finish(List<Follower> live, List<Fault> faults) {
+        List<Follower> followers = new ArrayList<>(live);
         world.runFor(10_000);
         gateways.forEach(Gateway::stop);
         await("the producers finish", () -> gateways.stream().allMatch(Gateway::isSettled));
@@ -116,7 +125,7 @@ public final class DelaySimulation {
         List<Request> requests = gateways.stream()
                 .flatMap(gateway -> gateway.requests().stream())
                 .toList();
-        return new Recording(ORDINARY_MS, streams, requests, stalls.faults(), feeds());
+        return new Recording(ORDINARY_MS, streams, requests, faults, feeds());
     }
 
     /** Most have one producer, so that no other's wait hides a missing mark. A watermark on the data needs another to move it. */
@@ -126,11 +135,16 @@ public final class DelaySimulation {
         names.forEach(name -> addStream(new StreamRule(name, watermark, delayMs)));
         long behindMs = watermark == Watermark.DATA && dice.chance(0.5) ? REPLAY_BEHIND_MS : 0;
         for (int i = watermark == Watermark.DATA || dice.chance(0.2) ? 2 : 1; i > 0; i--) {
-            gateways.add(new Gateway(fleet, names.get(0) + "." + i, names, Habit.draw(dice, mayBeRare), behindMs));
+            Habit habit = Habit.draw(dice, mayBeRare);
+addGateway(names.get(0) + "." + i, names, habit, dice.between(0, fleet.hosts().size() - 1), behindMs);
         }
     }
 
-    private void addStream(StreamRule stream) {
+    void addGateway(String name, List<String> streamNames, Habit habit, int home, long behindMs) {
+        gateways.add(new Gateway(fleet, name, streamNames, habit, home, behindMs));
+    }
+
+    void addStream(StreamRule stream) {
         String name = stream.name();
         Watermark watermark = stream.watermark();
         fleet.note(stream.toString());
@@ -183,7 +197,7 @@ public final class DelaySimulation {
         return Objects.requireNonNullElse(reply.join().get(0).startsAt(), 0L);
     }
 
-    private ClusterStatus awaitReady() {
+    ClusterStatus awaitReady() {
         CompletableFuture<Boolean> ready = new CompletableFuture<>();
         operator.whenReady(() -> ready.complete(true));
         await("the cluster is ready", ready::isDone);

@@ -43,7 +43,7 @@ final class Gateway {
     private boolean stopped;
 
     /** Its requests take the streams in turn, and its stamps are so far behind the clock. */
-    Gateway(Fleet fleet, String name, List<String> streams, Habit habit, long behindMs) {
+    Gateway(Fleet fleet, String name, List<String> streams, Habit habit, int home, long behindMs) {
         this.fleet = fleet;
         this.name = name;
         this.streams = streams;
@@ -51,7 +51,7 @@ final class Gateway {
         this.behindMs = behindMs;
         world = fleet.world();
         restedUntil = new long[fleet.hosts().size()];
-        home = fleet.dice().between(0, restedUntil.length - 1);
+        this.home = home;
         node = home;
         fleet.note(name + " begins at " + fleet.hosts().get(node) + " with " + habit);
         world.after(fleet.dice().between(0, (int) Math.min(habit.periodMs(), 3000)), this::read);
