@@ -5,7 +5,6 @@ import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.records.Notice;
 import dev.millrace.simulator.history.History;
-import dev.millrace.simulator.history.JoinSpec;
 import dev.millrace.simulator.history.Life;
 import dev.millrace.simulator.history.Session;
 import java.util.ArrayList;
@@ -79,11 +78,11 @@ final class ToldOfStalls implements Promise {
                         .map(delay -> delay.span()));
     }
 
-    /** The query joins a table which changed at the notice's end, while some stream or table was delayed. */
+    /** The query joins a table, or expects its keys, which changed at the notice's end, while some stream or table was delayed. */
     private static boolean isOfJoin(Notice notice, Life life, History history) {
         long lastSecond = notice.to() - ROUNDING_MS;
         return notice.cause() == Notice.Cause.DELAYED
-                && life.spec().join() != JoinSpec.NONE
+                && life.spec().readsTable()
                 && history.joinDelays.stream().anyMatch(joins -> joins.span().to() == notice.to())
                 && history.joinDelays.stream()
                         .anyMatch(joins -> joins.span().from() <= notice.from()
