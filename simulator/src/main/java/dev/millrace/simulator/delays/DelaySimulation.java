@@ -63,8 +63,8 @@ public final class DelaySimulation {
     /** Throws an {@link AssertionError} if a promise is broken. The trace has the lesser faults too. */
     public static Simulation.Summary run(long seed, Consumer<String> trace) {
         World world = new World(seed);
-int nodes = new Dice(world.random()).oneOf(List.of(1, 3, 3, 3, 3, 3, 3, 5, 5, 5));
-DelaySimulation simulation = new DelaySimulation(world, nodes, trace);
+        int nodes = new Dice(world.random()).oneOf(List.of(1, 3, 3, 3, 3, 3, 3, 5, 5, 5));
+        DelaySimulation simulation = new DelaySimulation(world, nodes, trace);
         Recording recording = simulation.record();
         Verdict verdict = Judge.of(recording);
         trace.accept(verdict.report());
@@ -136,7 +136,12 @@ DelaySimulation simulation = new DelaySimulation(world, nodes, trace);
         long behindMs = watermark == Watermark.DATA && dice.chance(0.5) ? REPLAY_BEHIND_MS : 0;
         for (int i = watermark == Watermark.DATA || dice.chance(0.2) ? 2 : 1; i > 0; i--) {
             Habit habit = Habit.draw(dice, mayBeRare);
-addGateway(names.get(0) + "." + i, names, habit, dice.between(0, fleet.hosts().size() - 1), behindMs);
+            addGateway(
+                    names.get(0) + "." + i,
+                    names,
+                    habit,
+                    dice.between(0, fleet.hosts().size() - 1),
+                    behindMs);
         }
     }
 

@@ -8,10 +8,11 @@ import dev.millrace.simulator.delays.Habit.Ids;
 import dev.millrace.simulator.delays.Habit.Route;
 import dev.millrace.simulator.fleet.Host;
 import dev.millrace.simulator.world.World;
+import dev.millrace.testkit.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** What the judge has found, written out so that no seed's course can move away from it. There are five nodes and one stream. */
+/** Stalls like those in which the judge has missed a mark, written out so that no seed's course can move away from them. There are five nodes and one stream. */
 final class JudgedStallsTest {
     private static final int NODES = 5;
 
@@ -64,6 +65,7 @@ final class JudgedStallsTest {
     }
 
     @Test
+    @KnownBug(value = "JD2", shows = "no mark")
     void aProducerThatKeepsComingBackToItsFirstNodeHasNotLeftIt() {
         begin(Route.FAILS_BACK, 1, 300, 3000);
         for (int i = 0; i < 3; i++) {
@@ -76,7 +78,7 @@ final class JudgedStallsTest {
     }
 
     @Test
-    void norHasOneThatDrawsLotsLeftALeaderThatDied() {
+    void norHasOneThatDrawsLotsLeftALeaderThatFroze() {
         begin(Route.AT_RANDOM, 1, 200, 3000);
         world.runFor(8000);
         pauseFor(0, 40_000);
