@@ -23,12 +23,15 @@ An alert that fires keeps its name. A new one is named by its start, so a node w
 | The list | New episodes |
 |---|---|
 | Comes within 1 s | Are named |
-| Is later | Are named, unless they began before the upgrade. The post goes on, since a raise must not wait 20 s. A clear that it cannot name is resolved as a stray, by the next refresh |
+| Is later, or fails in a way that may pass | Are named, unless they began before the upgrade. The post goes on, since a raise must not wait 20 s. A clear that it cannot name is resolved as a stray, by the next refresh |
 | Is refused | Are not named, as in 0.6.0. No other node could resolve them, so they would fire for 7 minutes after their clear. It asks again before each post |
+
+The first build took any failed `GET` for a refusal, so a break of a second could double every alert with one that had no label. It also took a notice to end after 60 s, so one that recurred each minute paged each time. A model that tried to break the fix found both.
+A notice now gets its dates with its label.
 
 ## What it costs
 
 - A post's JSON is read once more, off the loop. A firing key takes about 64 bytes of the sinks' room for keys.
 - A sink's first post on a node waits for one `GET`.
-- If Alertmanager restarts and the sink also changes its node, a key that had flapped gets the name of its last raise, and pages once more.
+- If the sink changes its node, and Alertmanager has restarted or its list is late, a key that had flapped gets the name of its last raise, and pages once more.
 - A retry from another node may have another label than the first try, and then has another `Idempotency-Key`. Alertmanager ignores that header.

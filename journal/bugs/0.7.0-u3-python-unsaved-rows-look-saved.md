@@ -10,6 +10,10 @@
 
 `os._exit` in the hook would skip the program's other hooks, and leave its open files unwritten. Python itself exits with 120 if its last flush of standard error fails, after all other cleanup. So the hook makes that flush fail.
 
-A `Pool` that is left kills its workers, which no hook sees. The manual says to close a producer in the worker.
+A model that tried to break this made a producer after the hook had run: in an earlier `atexit` hook, and in a worker's thread. Such a producer now saves each row before `append` returns.
+It also found that a cursor of 0, which "now" is until a watermark has begun, was taken for none and not saved. `test_a_late_notice_before_any_window_is_saved` asserted that, and now asserts that it is saved. And a worker that was forked while the producer's thread imported the `idna` codec
+could reach no node, in 8 runs of 20. That codec is now loaded with the package.
+
+A failure that a call has raised is not raised again at the end, even if that call's thread or future was never looked at. A `Pool` that is left kills its workers, which no hook sees. The manual says to close a producer in the worker.
 
 **Tests.** `test_processes.py`.

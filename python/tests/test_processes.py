@@ -81,6 +81,26 @@ def test_a_worker_that_never_closes_its_producer_saves_its_rows_or_fails(
     assert rows_after_drop(cluster, f"{stream}_rows") == [{"n": 1}]
 
 
+def test_a_producer_that_is_made_as_the_process_ends_saves_its_rows(
+    nodes: LocalCluster, cluster: millrace.Cluster
+) -> None:
+    cluster.sql("CREATE STREAM last (n INT); CREATE QUERY last_rows AS SELECT n FROM last")
+    program = """if True:
+        import atexit, multiprocessing, threading
+
+        def append(n):
+            millrace.connect().producer("last").append(n=n)
+
+        atexit.register(append, 2)
+        import millrace
+        worker = multiprocessing.get_context("fork").Process(target=lambda: threading.Timer(0.5, append, [1]).start())
+        worker.start()
+        worker.join()
+    """
+    nodes.run_python(program).check_returncode()
+    assert rows_after_drop(cluster, "last_rows") == [{"n": 1}, {"n": 2}]
+
+
 def test_a_forked_child_is_refused_its_parents_producer(nodes: LocalCluster, cluster: millrace.Cluster) -> None:
     program = """if True:
         import os, millrace
@@ -171,6 +191,38 @@ def test_now_is_saved_before_the_first_window_is_asked_for(cluster: millrace.Clu
         cluster.subscribe(crashed.cursors()),
     ):
         assert [number_of(window) for window in resumed][-1:] == [2]
+
+
+def test_now_is_saved_before_the_watermark_has_begun(cluster: millrace.Cluster, tmp_path: Path) -> None:
+    cluster.sql(
+        "CREATE STREAM unbegun (ts TIMESTAMP, WATERMARK FOR ts AS ts - INTERVAL '1' SECOND);"
+        "CREATE QUERY unbegun_counts AS SELECT COUNT(*) AS n FROM TUMBLE(unbegun, ts, INTERVAL '1' SECOND) GROUP BY window_end"
+    )
+    cluster.subscribe("unbegun_counts", start="now", cursor_file=tmp_path / "cursor").close()
+    with cluster.producer("unbegun") as producer:
+        for second in (1, 2, 9):
+            producer.append(ts=1_600_000_000_000 + 1000 * second)
+    with cluster.subscribe("unbegun_counts") as windows:
+        first, _ = next(windows), next(windows)
+    cluster.sql("DROP QUERY unbegun_counts")
+
+    resumed = cluster.subscribe("unbegun_counts", start="now", cursor_file=tmp_path / "cursor")
+    assert [window.end for window in resumed][:1] == [first.end]
+
+
+def test_a_producers_thread_imports_nothing_that_a_fork_could_leave_half_done(
+    nodes: LocalCluster, cluster: millrace.Cluster
+) -> None:
+    cluster.sql("CREATE STREAM imports (n INT)")
+    program = """if True:
+        import sys, millrace
+        cluster = millrace.connect()
+        known = set(sys.modules)
+        with cluster.producer("imports") as producer:
+            producer.append(n=1)
+        print(sorted(set(sys.modules) - known))"""
+
+    assert nodes.run_python(program).stdout.strip() == "[]"
 
 
 def test_any_number_of_threads_share_a_client(cluster: millrace.Cluster) -> None:

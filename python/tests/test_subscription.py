@@ -160,5 +160,6 @@ def test_kept_results_begin_after_those_that_were_purged(cluster: millrace.Clust
 def test_a_late_notice_before_any_window_is_saved(tmp_path: Path) -> None:
     told = millrace.Cursor("told", after=0, notices_after=1_800_000_001_000)
     with contextlib.closing(CursorFile(tmp_path / "cursor")) as file:
-        file.save([told, millrace.Cursor("untouched", after=0)])
-        assert file.load() == {"told": told}
+        first = millrace.Cursor("first", after=0)
+        file.save([told, first, millrace.Cursor("unplaced")])
+        assert file.load() == {"told": told, "first": first}

@@ -38,7 +38,7 @@ class CursorFile:
 
     def save(self, cursors: Iterable[Cursor]) -> None:
         """Leaves out those that have no place yet. A late notice can come before any window or progress."""
-        placed = (c for c in cursors if (c.after or c.notices_after) and not c.raised)
+        placed = (c for c in cursors if (c.after is not None or c.notices_after is not None) and not c.raised)
         rows = [(c.name, c.after, c.notices_after, c.life, c.witness, c.ended) for c in placed]
         with self._explained(), self._file:
             self._file.executemany("REPLACE INTO millrace_cursors VALUES (?, ?, ?, ?, ?, ?)", rows)

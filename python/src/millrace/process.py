@@ -1,6 +1,7 @@
 """What the end of a process, and a fork, mean for the objects of a client."""
 
 import atexit
+import codecs
 import logging
 import os
 import sys
@@ -15,6 +16,9 @@ FAILED_CLEANUP = 120
 
 log = logging.getLogger("millrace")
 
+# The first connection would import this on a producer's thread, and a fork just then would leave the child without it.
+codecs.lookup("idna")
+
 
 class Owned(Protocol):
     def _disown(self) -> None:
@@ -24,6 +28,7 @@ class Owned(Protocol):
 _owned: weakref.WeakSet[Owned] = weakref.WeakSet()
 _unfinished: set[Callable[[], None]] = set()
 _watches_worker = False
+_has_ended = False
 
 
 def disown_at_fork(owned: Owned) -> None:
@@ -45,12 +50,21 @@ def finish_at_exit(finish: Callable[[], None]) -> None:
         workers.util.Finalize(None, _end_worker, exitpriority=-sys.maxsize)
 
 
+def has_ended() -> bool:
+    """Whether nothing will finish a producer any more. Other hooks may still run, and so may a worker's threads."""
+    if _has_ended:
+        return True
+    workers: Any = sys.modules.get("multiprocessing.util")
+    return bool(workers and workers.is_exiting())
+
+
 def forget(finish: Callable[[], None]) -> None:
     _unfinished.discard(finish)
 
 
 def _finish_all() -> bool:
-    all_saved = True
+    global _has_ended
+    _has_ended = all_saved = True
     for finish in list(_unfinished):
         try:
             finish()

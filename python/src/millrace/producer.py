@@ -59,6 +59,7 @@ class Producer:
         self._batches: deque[_Batch] = deque()
         self._failure: UnsentRowsError | None = None
         self._has_raised = False
+        self._saves_at_once = process.has_ended()
         self._has_stated = False
         self._has_ended = False
         self._closed_because: str | None = None
@@ -77,6 +78,8 @@ class Producer:
         line = line_of(values if row is None else {**row, **values} if values else row)
         with self._lock:
             self._add(line)
+        if self._saves_at_once:
+            self.flush()
 
     def extend(self, rows: Rows) -> None:
         """Adds dicts, or a pandas DataFrame's rows. If it raises, the message says how many were added."""

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads an array of alerts as its bytes come, whether it is Alertmanager's list or a post to it. */
@@ -40,7 +41,7 @@ final class AlertReader {
         }
     }
 
-    private final long limitBytes;
+    private final LongSupplier roomBytes;
     private final Consumer<Alert> onAlert;
     /** Made once there is something to read. */
     private @Nullable JsonParser parser;
@@ -53,12 +54,13 @@ final class AlertReader {
     private long labelBytes;
     private long labelsEnd;
 
-    AlertReader(long limitBytes, Consumer<Alert> onAlert) {
-        this.limitBytes = limitBytes;
+    /** @param roomBytes what one alert's labels may take now */
+    AlertReader(LongSupplier roomBytes, Consumer<Alert> onAlert) {
+        this.roomBytes = roomBytes;
         this.onAlert = onAlert;
     }
 
-    /** Takes the next bytes. It throws {@link UncheckedIOException} if they are no JSON, or one alert passes the limit. */
+    /** Takes the next bytes. It throws {@link UncheckedIOException} if they are no JSON, or there is no more room. */
     void read(byte[] bytes) {
         try {
             JsonParser array = parser();
@@ -66,7 +68,7 @@ final class AlertReader {
             for (JsonToken token = array.nextToken(); token != JsonToken.NOT_AVAILABLE; token = array.nextToken()) {
                 take(token, array);
                 if (isFull()) {
-                    throw new IOException("there is no room for an alert's labels");
+                    throw new IOException("there is no room for more alerts");
                 }
             }
         } catch (IOException e) {
@@ -80,7 +82,7 @@ final class AlertReader {
     }
 
     boolean isFull() {
-        return labelBytes > limitBytes;
+        return labelBytes > roomBytes.getAsLong();
     }
 
     private JsonParser parser() throws IOException {
@@ -88,7 +90,7 @@ final class AlertReader {
             parser = new JsonFactoryBuilder()
                     .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
                     .streamReadConstraints(StreamReadConstraints.builder()
-                            .maxStringLength((int) Math.min(Integer.MAX_VALUE, limitBytes))
+                            .maxStringLength((int) Math.max(0, Math.min(Integer.MAX_VALUE, roomBytes.getAsLong())))
                             .build())
                     .build()
                     .createNonBlockingByteArrayParser();

@@ -21,6 +21,8 @@ final class EpisodeWatch {
         AWAITED,
         LATE,
         READ,
+        /** In a way that may pass. */
+        FAILED,
         REFUSED
     }
 
@@ -96,7 +98,7 @@ final class EpisodeWatch {
         long upgradedAt = context.view().rulesChangedAt(Level10.EPISODES_ARE_ALERTS_OF_THEIR_OWN);
         return switch (spell.listing) {
             case REFUSED -> Long.MAX_VALUE;
-            case AWAITED, LATE -> spell.sink.createdAt() < upgradedAt ? upgradedAt : 0;
+            case AWAITED, LATE, FAILED -> spell.sink.createdAt() < upgradedAt ? upgradedAt : 0;
             case READ -> 0;
         };
     }
@@ -109,18 +111,18 @@ final class EpisodeWatch {
                 && sink.target().equals(spell.sink.target());
     }
 
-    /** A refusal may have come from an Alertmanager that was down, so it asks again before each post. */
+    /** Until it has a list, it asks again before each post. */
     private Spell spellFor(SinkHost.Context context, Sink sink) {
         Spell its = spell != null && isFor(sink) ? spell : new Spell(sink, context.memory());
         spell = its;
-        if (its.listing == Listing.REFUSED) {
+        if (its.listing == Listing.FAILED || its.listing == Listing.REFUSED) {
             list(its, context);
         }
         return its;
     }
 
     private static void list(Spell spell, SinkHost.Context context) {
-        AlertReader reader = new AlertReader(context.memory().limitBytes(), spell.episodes::adopt);
+        AlertReader reader = new AlertReader(context.memory()::limitBytes, spell.episodes::adopt);
         String names = spell.sink
                 .pattern()
                 .map(pattern -> new NamePattern(pattern.text()).literals())
@@ -131,11 +133,19 @@ final class EpisodeWatch {
                 .whenDone(
                         context.receivers()
                                 .listAlerts(spell.sink.target(), Seal.filterWithNotices(names), reader::read),
-                        (listed, never) -> context.loop().execute(() -> {
+                        (status, never) -> context.loop().execute(() -> {
                             patience.cancel();
                             if (reader.hasBegun() || spell.listing == Listing.AWAITED) {
-                                spell.reach(reader.hasBegun() ? Listing.READ : Listing.REFUSED);
+                                spell.reach(
+                                        reader.hasBegun()
+                                                ? Listing.READ
+                                                : mayPass(status) ? Listing.FAILED : Listing.REFUSED);
                             }
                         }));
+    }
+
+    private static boolean mayPass(@Nullable Integer status) {
+        return status == null
+                || List.of(Receivers.NO_ANSWER, 408, 429, 500, 502, 503, 504).contains(status);
     }
 }

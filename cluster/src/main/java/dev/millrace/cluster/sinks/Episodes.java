@@ -22,8 +22,8 @@ final class Episodes {
     /** That of an alert which fires with no such label. */
     private static final long UNNAMED = Long.MIN_VALUE;
 
-    /** A notice has no dates. One that is repeated sooner than this is taken to fire still. */
-    private static final long NOTICE_FIRES_MS = 2 * Refresh.EVERY_MS;
+    /** A notice comes with no dates, and is given them here, so that both sides agree on when it ends. */
+    private static final long NOTICE_FIRES_MS = AlertTerms.LEAST_LEASE_MS;
 
     private static final int BYTES_PER_EPISODE = 64;
 
@@ -57,14 +57,18 @@ final class Episodes {
     synchronized Bytes label(Bytes body, long namedFrom, long now) {
         ByteWriter out = new ByteWriter(body.length());
         int[] copied = {0};
-        new AlertReader(Integer.MAX_VALUE, alert -> {
+        new AlertReader(() -> Integer.MAX_VALUE, alert -> {
                     long name = note(alert, namedFrom, now);
                     if (name != UNNAMED && !alert.labels().containsKey(LABEL)) {
                         int end = (int) alert.labelsEnd();
-                        String label = ",\"" + LABEL + "\":\"" + Instant.ofEpochMilli(name) + "\"";
+                        String label = fieldOf(LABEL, name) + "}";
+                        String dates = alert.time("endsAt").isPresent()
+                                ? ""
+                                : fieldOf("startsAt", now - AlertsBody.CLOCKS_APART_MS)
+                                        + fieldOf("endsAt", now + NOTICE_FIRES_MS);
                         out.putRaw(body.slice(copied[0], end - copied[0]))
-                                .putRaw(Bytes.of(label.getBytes(StandardCharsets.US_ASCII)));
-                        copied[0] = end;
+                                .putRaw(Bytes.of((label + dates).getBytes(StandardCharsets.US_ASCII)));
+                        copied[0] = end + 1;
                     }
                 })
                 .read(body.toArray());
@@ -86,7 +90,7 @@ final class Episodes {
     private long note(AlertReader.Alert alert, long namedFrom, long now) {
         long hash = Seal.ofAnyCluster(alert.labels());
         Episode last = latest.get(hash);
-        long endsAt = alert.time("endsAt").orElse(now + NOTICE_FIRES_MS + AlertsBody.CLOCKS_APART_MS);
+        long endsAt = alert.time("endsAt").orElse(now + NOTICE_FIRES_MS);
         boolean isNamed = alert.labels().containsKey(LABEL);
         if (endsAt > now) {
             long name = isNamed
@@ -118,6 +122,10 @@ final class Episodes {
             latest.put(hash, episode);
             heldBytes = (long) BYTES_PER_EPISODE * latest.size();
         }
+    }
+
+    private static String fieldOf(String name, long time) {
+        return ",\"" + name + "\":\"" + Instant.ofEpochMilli(time) + "\"";
     }
 
     private static long nameOf(AlertReader.Alert alert) {

@@ -8,6 +8,9 @@ import java.util.function.Consumer;
 
 /** The way to the servers that sinks post to. It is called on the loop, and must not block. */
 public interface Receivers {
+    int NO_ANSWER = 0;
+    int NOT_FOUND = 404;
+
     /** For a node that has no network but its cluster's. */
     Receivers UNREACHABLE =
             (target, key, body) -> CompletableFuture.completedFuture(Optional.of("its receiver cannot be reached"));
@@ -20,10 +23,10 @@ public interface Receivers {
 
     /**
      * Asks an Alertmanager for the alerts that fire and match the filter. The reader gets the answer's bytes in order, on any thread, and
-     * may throw to end it. The future never fails, and completes within a bounded time, however much has come by then.
+     * may throw to end it. The future never fails, and completes within a bounded time, however much has come by then. It gives the answer's status, or {@link #NO_ANSWER}.
      */
-    default CompletableFuture<?> listAlerts(SinkTarget target, String filter, Consumer<byte[]> reader) {
-        return CompletableFuture.allOf();
+    default CompletableFuture<Integer> listAlerts(SinkTarget target, String filter, Consumer<byte[]> reader) {
+        return CompletableFuture.completedFuture(NOT_FOUND);
     }
 
     /** As {@link #listAlerts}, for Alertmanager's status. */

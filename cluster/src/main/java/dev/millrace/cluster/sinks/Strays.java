@@ -4,7 +4,6 @@ import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -23,7 +22,6 @@ final class Strays {
 
     private final ToLongFunction<Map<String, String>> seal;
     private final Supplier<LongStream> sealsDue;
-    private final long limitBytes;
     private final AlertReader reader;
 
     private final Long2ObjectLinkedOpenHashMap<byte[]> labelsBySeal = new Long2ObjectLinkedOpenHashMap<>(1);
@@ -40,8 +38,7 @@ final class Strays {
     Strays(ToLongFunction<Map<String, String>> seal, Supplier<LongStream> sealsDue, long limitBytes) {
         this.seal = seal;
         this.sealsDue = sealsDue;
-        this.limitBytes = limitBytes;
-        reader = new AlertReader(limitBytes, this::take);
+        reader = new AlertReader(() -> limitBytes - foundBytes, this::take);
     }
 
     /** Where no alert is due. */
@@ -63,7 +60,7 @@ final class Strays {
     }
 
     synchronized boolean isFull() {
-        return foundBytes > limitBytes || reader.isFull();
+        return reader.isFull();
     }
 
     synchronized boolean isEmpty() {
@@ -99,9 +96,6 @@ final class Strays {
             if (Arrays.binarySearch(due, alert) < 0) {
                 add(listed.labels());
             }
-        }
-        if (isFull()) {
-            throw new UncheckedIOException(new IOException("there is no room for more alerts"));
         }
     }
 }

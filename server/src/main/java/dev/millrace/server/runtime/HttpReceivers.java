@@ -70,7 +70,7 @@ public final class HttpReceivers implements Receivers {
 
     /** Any other server might take a GET for a call to page. */
     @Override
-    public CompletableFuture<?> listAlerts(SinkTarget target, String filter, Consumer<byte[]> reader) {
+    public CompletableFuture<Integer> listAlerts(SinkTarget target, String filter, Consumer<byte[]> reader) {
         if (!target.hasAlertmanagersPath()) {
             return Receivers.super.listAlerts(target, filter, reader);
         }
@@ -86,8 +86,8 @@ public final class HttpReceivers implements Receivers {
                 : Receivers.super.readStatus(target, reader);
     }
 
-    private CompletableFuture<?> get(SinkTarget target, String url, Consumer<byte[]> reader) {
-        return make(() -> ReceiverCall.get(target, url), LIST_WITHIN_MS, reader).exceptionally(failure -> 0);
+    private CompletableFuture<Integer> get(SinkTarget target, String url, Consumer<byte[]> reader) {
+        return make(() -> ReceiverCall.get(target, url), LIST_WITHIN_MS, reader).exceptionally(failure -> NO_ANSWER);
     }
 
     /** Gives the status, which stands even if the answer's body is cut short. The client's own timeouts cover no write, and no trickle. */

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A run with no fault has no stall, mark, {@code lost} line or notice. Only an {@code INCREASE} or a {@code LAG} may have a mark,
  * for a step that is doubtful or starts in a partial window. {@link Stacked} allows them no other. A session may have one if it
- * could have begun before its query.
+ * could have begun before its query, and so may an alarm's change whose countdown began in a partial window.
  */
 final class QuietWhenHealthy implements Promise {
     private static final Set<Layer.Kind> WITH_STEPS = Set.of(Layer.Kind.INCREASE, Layer.Kind.LAG);
@@ -33,7 +33,8 @@ final class QuietWhenHealthy implements Promise {
                     require(!Objects.equals(streamId, holdUp.streamId()), () -> "the ticks tell of " + holdUp));
         }
         List<ResultLine> alarming = Stream.concat(
-                        history.lines().filter(line -> isNotice(line) || isMark(line)),
+                        history.lines()
+                                .filter(line -> isNotice(line) || (isMark(line) && !restsOnAPartialWindow(line))),
                         history.layered.stream()
                                 .flatMap(query -> query.heard()
                                         .lines()
@@ -41,6 +42,20 @@ final class QuietWhenHealthy implements Promise {
                                                 isNotice(line) || (isMark(line) && !mayBeMarked(query.layer(), line)))))
                 .toList();
         require(alarming.isEmpty(), () -> "subscribers got " + alarming);
+    }
+
+    private static boolean restsOnAPartialWindow(ResultLine line) {
+        if (!(line instanceof ResultLine.Window window)) {
+            return false;
+        }
+        List<String> columns = window.query().columnNames();
+        int since = columns.indexOf("since");
+        List<@Nullable Object> values = Reference.valuesOf(window.rows());
+        return since >= 0
+                && IntStream.range(0, window.rowCount())
+                        .mapToLong(row -> (Long) Objects.requireNonNull(values.get(row * columns.size() + since)))
+                        .anyMatch(firstEnd -> firstEnd - window.query().sizeMs()
+                                < window.query().completeFrom());
     }
 
     private static boolean mayBeMarked(Layer layer, ResultLine line) {

@@ -44,6 +44,7 @@ public final class Webhooks {
             Answer answer,
             long at) {}
 
+    private static final int OK = 200;
     private static final long TIMEOUT_MS = 10_000;
     private static final JsonFactory JSON = new JsonFactory();
 
@@ -55,6 +56,7 @@ public final class Webhooks {
     private @Nullable Supplier<String> alerts;
     private @Nullable Supplier<String> status;
     private long listMs;
+    private int listStatus = OK;
     private long answerMs = 3;
 
     Webhooks(World world) {
@@ -86,6 +88,11 @@ public final class Webhooks {
         alerts = json;
     }
 
+    /** With any status but 200, they give no list. */
+    public void answerListsWith(int code) {
+        listStatus = code;
+    }
+
     /** And when it is asked for its status. */
     public void giveStatusWith(Supplier<String> json) {
         status = json;
@@ -99,8 +106,9 @@ public final class Webhooks {
             }
 
             @Override
-            public CompletableFuture<?> listAlerts(SinkTarget target, String filter, Consumer<byte[]> reader) {
-                return answer(alerts, reader);
+            public CompletableFuture<Integer> listAlerts(SinkTarget target, String filter, Consumer<byte[]> reader) {
+                int code = alerts == null ? NOT_FOUND : listStatus;
+                return answer(code == OK ? alerts : null, reader).thenApply(read -> code);
             }
 
             @Override

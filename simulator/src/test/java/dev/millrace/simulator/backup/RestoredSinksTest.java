@@ -144,9 +144,9 @@ class RestoredSinksTest {
         }
 
         @Override
-        public CompletableFuture<?> listAlerts(SinkTarget target, String filter, Consumer<byte[]> reader) {
+        public CompletableFuture<Integer> listAlerts(SinkTarget target, String filter, Consumer<byte[]> reader) {
             reader.accept(alerts);
-            return CompletableFuture.allOf();
+            return CompletableFuture.completedFuture(200);
         }
 
         long endsAt() {

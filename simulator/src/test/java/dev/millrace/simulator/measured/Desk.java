@@ -15,6 +15,7 @@ import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.records.Ack;
+import dev.millrace.records.Condition;
 import dev.millrace.records.Notice;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.ResultValues;
@@ -99,6 +100,12 @@ final class Desk {
     Ack send(String stream, @Nullable ProducerNumber number, String ndjson) {
         Bytes body = Bytes.of(ndjson.getBytes(StandardCharsets.UTF_8));
         return await(nextNode().ingest(stream, RecordFormat.NDJSON, body, number));
+    }
+
+    /** Says that the source of {@code s} has lost rows in the last second. */
+    void reportLoss() {
+        ProducerNumber report = new ProducerNumber("source " + now(), 0, new Condition.Lost(now() - 1000));
+        await(nextNode().ingest("s", RecordFormat.BINARY, Bytes.EMPTY, report));
     }
 
     /** Sends a row of NULLs, and does not wait for the reply. */

@@ -114,6 +114,24 @@ class EpisodesTest {
         }
     }
 
+    @Test
+    void aListThatFailsForAWhileDoublesNoAlert() {
+        desk.fleet.webhooks().answerListsWith(503);
+        replace("node");
+        run(70);
+        assertThat(manager.countFiring(desk.now())).isEqualTo(1);
+        assertThat(pagesOf("m", "1")).isEqualTo(1);
+    }
+
+    @Test
+    void aNoticeThatRecursWhileItFiresPagesOnce() {
+        for (int loss = 0; loss < 3; loss++) {
+            desk.reportLoss();
+            run(70);
+        }
+        assertThat(pagesOf("cause", "lost")).isEqualTo(1);
+    }
+
     /** Such are those of the release before. */
     @Test
     void anAlertThatFiresWithNoEpisodeIsNeitherPagedAgainNorLeftFiring() {

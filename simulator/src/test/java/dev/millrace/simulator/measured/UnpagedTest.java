@@ -2,10 +2,6 @@ package dev.millrace.simulator.measured;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.millrace.records.Condition;
-import dev.millrace.records.ProducerNumber;
-import dev.millrace.records.text.RecordFormat;
-import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.world.Machine;
 import dev.millrace.testkit.KnownBug;
 import java.time.Instant;
@@ -72,9 +68,25 @@ final class UnpagedTest extends ManyAlarmsDesk {
                 .contains("4");
     }
 
+    @Test
+    @KnownBug(value = "XQ7", shows = "the pages when the shelf ends")
+    void aShelfsEndPagesThoughTheNodesHaveRestartedMeanwhile() {
+        send(IntStream.of(1, 2), 0);
+        run(2000);
+        passPostsOn();
+        assertThat(manager.flush(desk.now())).hasSize(2);
+        desk.sql("SHELVE ALARM over_1 FOR 1 MINUTE");
+        run(5000);
+        desk.fleet.hosts().forEach(host -> host.machine().kill());
+        run(70_000);
+        assertThat(firing("m")).contains("1");
+        assertThat(manager.flush(desk.now()))
+                .as("the pages when the shelf ends")
+                .hasSize(1);
+    }
+
     private void reportLoss() {
-        ProducerNumber report = new ProducerNumber("p", 0, new Condition.Lost(desk.now() - 1000));
-        desk.await(desk.nextNode().ingest("s", RecordFormat.BINARY, Bytes.EMPTY, report));
+        desk.reportLoss();
         run(3000);
     }
 
