@@ -1,6 +1,7 @@
 package dev.millrace.server.http;
 
 import dev.millrace.records.Limits;
+import dev.millrace.records.MillraceException;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.text.LineProtocol.Delivery;
 import dev.millrace.records.text.Precision;
@@ -11,6 +12,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** What InfluxDB's clients need in order to write. Both versions of its API differ only in parameters that mean nothing here. */
 final class InfluxEndpoints {
@@ -38,14 +40,25 @@ final class InfluxEndpoints {
         EarlierWait wait = EarlierWait.of(request.headers());
         return new Call(
                 Limits.INGEST_BODY_BYTES,
-                body -> new LineWrite(
-                                request.node(),
-                                new Delivery(body, precision, LineWrite.SOURCE, id, number != null),
-                                number,
-                                request.thread())
-                        .run(wait)
-                        .thenApply(InfluxEndpoints::reply),
+                body -> write(
+                        request, new Delivery(body, precision, LineWrite.SOURCE, id, number != null), number, wait),
                 refusal -> request.node().watch(null, CompletableFuture.failedFuture(refusal)));
+    }
+
+    private static CompletableFuture<Reply> write(
+            Request request, Delivery delivery, @Nullable ProducerNumber number, EarlierWait wait) {
+        BodyBudget budget = request.site().budget();
+        long bytes;
+        try {
+            bytes = budget.growForLines(delivery.body());
+        } catch (MillraceException refusal) {
+            request.node().watch(null, CompletableFuture.failedFuture(refusal));
+            throw refusal;
+        }
+        return new LineWrite(request.node(), delivery, number, request.thread())
+                .run(wait)
+                .whenComplete((written, failure) -> budget.release(bytes))
+                .thenApply(InfluxEndpoints::reply);
     }
 
     private static Reply reply(LineWrite.Written written) {
