@@ -78,15 +78,14 @@ final class HeldStateTest {
         Desk desk = underLoad("ts", 7_000, ALARM, HeldStateTest::sendUntilTaken, false);
         desk.send(new ProducerNumber("gateway", 0, new Condition.Stated(SentThrough.of(desk.now()), null, true)), "");
         desk.world.runFor(4_000);
-        long sentAt = desk.now();
         for (int other = 1; other <= 8; other++) {
             sendUntilTaken(desk, readingsOf(7_000 * other, 7_000, desk.now()), new ProducerNumber("p" + other, 0));
         }
         desk.world.runFor(1_000);
+        assertThat(desk.view(0).spells(0).holds().isHeldAt(desk.view(0).time())).isTrue();
 
         // Those rows can never all fit, so this ends while they are being refused.
         assertThat(desk.status().stoppedQueries()).isEmpty();
-        assertThat(desk.view(0).spells(0).holds().lastUntil()).isGreaterThan(sentAt + 1_000);
     }
 
     @Test

@@ -14,10 +14,15 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** One request spans more history than a step of a query has room for at level 9. Its sender halves its requests until they are taken. */
+/** One request spans more history than a step of a query has room for. Level 10 takes it. At level 9 its sender halves its requests until they are taken. */
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 final class LargeHistoryTest {
     private static final int ROWS = 32_000;
     private static final String WINDOWS = " FROM TUMBLE(s, ts, INTERVAL '1' SECOND) ";
@@ -41,6 +46,10 @@ final class LargeHistoryTest {
     }
 
     private final List<String> refusals = new ArrayList<>();
+
+    @Parameter
+    boolean isFinalized;
+
     private Desk desk;
     private long firstStamp;
     private int meters;
@@ -59,15 +68,15 @@ final class LargeHistoryTest {
         "JOINED, 500",
         "ALARM, 500"
     })
-    void itIsRefusedWholeAndStopsNoQuery(Kind kind, int meterCount) {
+    void itIsTakenOrRefusedWholeAndStopsNoQuery(Kind kind, int meterCount) {
         begin(kind.definition, meterCount);
 
         sendRest();
         awaitLastRow();
 
         assertThat(desk.status().stoppedQueries()).isEmpty();
+        assertThat(refusals.isEmpty()).isEqualTo(isFinalized);
         assertThat(refusals)
-                .isNotEmpty()
                 .allSatisfy(refusal -> assertThat(refusal)
                         .contains("more history than a query on the measured time of s", "nothing was applied"));
         assertThat(rowsTaken).isEqualTo(ROWS);
@@ -139,7 +148,7 @@ final class LargeHistoryTest {
                 "CREATE STREAM s (ts TIMESTAMP, meter BIGINT, kwh DOUBLE, WATERMARK FOR ts AS ts - INTERVAL '2' SECOND);"
                         + "CREATE TABLE sites (id BIGINT PRIMARY KEY, site BIGINT);"
                         + "CREATE " + definition,
-                false);
+                isFinalized);
         desk.sql("INSERT INTO sites VALUES (0, 10), (1, 11)");
         meters = meterCount;
         firstStamp = (desk.now() - 9 * 86_400_000L) / 1000 * 1000;

@@ -17,10 +17,15 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A file of history is the first input of a query that cannot be split by key, and is sent as fast as it is taken. The cluster is at level 9, whose steps are not divisible. */
+/** A file of history is the first input of a query that cannot be split by key, and is sent as fast as it is taken. Level 9 paces it, and level 10 divides its steps. */
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 final class SlowStartTest {
     private static final int ROWS_IN_A_REQUEST = 6000;
     private static final long DAY_MS = 86_400_000;
@@ -29,6 +34,9 @@ final class SlowStartTest {
             "SELECT meter, INCREASE(kwh) AS x" + WINDOWS + "%s GROUP BY window_end, meter";
     private static final String RANKED =
             "SELECT meter, MAX(kwh) AS x" + WINDOWS + "GROUP BY window_end, meter ORDER BY x DESC, meter LIMIT 1";
+
+    @Parameter
+    boolean isFinalized;
 
     private Desk desk;
     private int taken;
@@ -105,7 +113,7 @@ final class SlowStartTest {
                 Shape.ofNodes(3).withHeap(12 << 20),
                 "CREATE STREAM s (ts TIMESTAMP, meter BIGINT, kwh DOUBLE, WATERMARK FOR ts AS ts - INTERVAL '2' SECOND);"
                         + "CREATE QUERY q AS " + select,
-                false);
+                isFinalized);
     }
 
     /** One request at a time. */
