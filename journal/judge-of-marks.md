@@ -41,3 +41,42 @@ from a burst: one that sends no `Request-Age` works off its backlog in less time
 
 A mark is needless only if nothing could explain it for 3 s before, and for as long again as a stall lasted and 3 s more. On starved cores a real node can stall
 with no fault, so those findings are leads there, and exact only in the simulator.
+
+## What it has found
+
+| Build | Run | Verdict |
+|---|---|---|
+| 0.6.0 | Five real nodes, seed 1, 240 s | Broke four clauses: short windows, stalls and backlogs with no mark, and false raises. All were under producers that take nodes in turn |
+| With the first fixes of Z1 to Z4 and Z7 | The same | Short windows, stalls and backlogs with no mark, under producers that take nodes in turn, after a restart or an election |
+| The same | Three real nodes, seed 2, 300 s | Kept |
+| With expected producers in the log | Five real nodes, seed 1 | Two short windows with no mark, which is JD1 |
+| The same | Three real nodes, seed 4, 660 s | Kept |
+| The same | 100 seeds of `--delays` | Four failed: a refusal and then a frozen node, a slow producer through an election, a random proxy whose leader died, and JD2 |
+| After "Tell of all that the cluster's own delay may have changed" | Five real nodes, seed 1 | Kept |
+| The same | 40 seeds of `--delays` | One failed, which is JD3 |
+
+A change to the product moves every seed's course, so `JudgedStallsTest` plays stories like those four and JD1. Only that of JD2 fails. The others were written after the last change, so they do not prove that their seeds' bugs are fixed.
+
+The first simulated runs passed 60 of 60 on a build that real processes broke. They had few slow producers, and seldom struck one node twice. With more of both, 4 of 100 failed.
+Four other failures were the judge's own: it wanted a late notice again from a subscriber that had resumed past it.
+
+Every real run had needless marks. Most were on streams that never used a node which was restarting, or on a replay just after a stall. None has been traced, and some may be true stalls of starved cores.
+Producers that send their newest rows first also lose backlog rows with only a notice.
+
+## The older checks
+
+None has been removed.
+
+- **`NotOurDelay`** now has the judge beside it in every seed, as `Judged`. To compare them, seeds 1 to 30 were run with every mark and notice hidden, and each check listed the windows that it missed. The judge wanted every mark that the older check did, and many more.
+  It passed over three windows of seed 6, whose only subscriber left before their notice was due. The older check looks for that notice in the log. Give `Judged` that demand, and `NotOurDelay` can go.
+- **`Marked`** compares marks with the log, both ways and for alarms too, which the judge cannot do. Its excuse `hasLandedIn` can go with the entry that it reads.
+- **The promise checker's** `our_delays_mark_every_layer`, and the outside checker's P22 and P23, judge queries over queries and alarms on records. The judge does not know those yet.
+
+## What is left
+
+1. Fix JD2 and JD3. Then run 500 new seeds of `--delays` and five real ones, at least one of them for over 11 minutes. A simulated seed takes about 15 s of CPU.
+2. Teach the judge queries over queries, joins, `FOR` timers and alarms on windows. Then have both Python checkers write this history, and delete their own rules of who serves.
+3. Give the producers `Sent-Through`, line protocol and `Producer-After`. The judge does not yet know that a producer can say that it has finished.
+4. Add clock faults and partitions to the real rig, and an alarm on silence to `--delays`.
+5. Trace the needless marks, and make them fail a simulated run.
+6. Plant a bug in the holds, to show that `--delays` catches it. It has not been run on 0.6.0.

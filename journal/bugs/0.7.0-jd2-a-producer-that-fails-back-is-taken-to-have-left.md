@@ -6,7 +6,8 @@
 
 **How it showed.** A producer prefers one node, and tries it again 10 s after each failure. That node has been restarted three times, and the producer came back each time.
 Then the node freezes for 35 s. The first request that waits there is marked. The producer then keeps up elsewhere, and the marks end. Its next try at the frozen node waits 3 s,
-and the windows on `accepted_at` that should have had its rows have no mark.
+and the windows on `accepted_at` that should have had its rows have no mark. On real processes, in one run, two rows that were sent on time were late, in windows with no mark.
+With pauses in place of the restarts, none was.
 
 **The promise.** "A producer that takes nodes in turn has not left." The judge holds that a producer takes turns once it has twice come back of its own accord. By a narrower reading this producer
 has left, and its request is like one that the network delayed. The windows are wrong either way.
