@@ -28,7 +28,7 @@ Plain ranges forget that two terms move together, and W31 rejected them for that
 | Overflow | It gives NULL, so `MAX(v) - MIN(v) > 10` is marked | The other way was to assume a greatest reading. A needless mark costs less than an exception to "certain". A count is taken to grow at most 2^40 times |
 | A sum that is NULL or 0 | It may grow either way, as a sum of up to 1 would | As "anything", it would hold back `SUM(bought) - COALESCE(SUM(sold), 0) > 10`, which came before. As 0, it is the bug |
 | `COUNT(DISTINCT)`, and the number of an input's rows | The verdict must hold if they grow with the sums, and if they stay | With a range of its own each, a ratio of two of them would never count |
-| A table's column | It stays only if the key or the filter names the row | `SUM(kw) > MAX(m.limit)` with several rows under a key is now held back, where it came with a mark |
+| A table's column | It stays if the key or the filter names the row. Otherwise it is presumed to stay only where the alarm compares it with its readings | With the first rule alone, `PER name RAISE WHEN SUM(kw) > MAX(rating)` was [blind](bugs/0.7.0-alarm-per-a-tables-name-is-blind.md). `MAX(m.limit) < 100` asks which rows came, so it is still held back |
 | Rows under `HAVING SUM(kw) > 900` | They are presumed, and so is all above them | It is stored as a sampled row number in `RowsLean`, so no stored shape changed |
 | `TIME_WEIGHTED_AVG` | Its parts stay together, as a mean | They include the least and greatest stamp, whose own ranges would make it anything |
 | `INCREASE` | The extremes that guard it stay | The first version gave them ranges. A missing step could then make it NULL, and `NewAlarmsTest` showed that it never raised |

@@ -108,6 +108,36 @@ class IncompleteWindowTest {
         assertThat(send(rig, 5000).changesBy(10_000)).hasSize(raises);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", textBlock = """
+            s.k PER live                  => SUM(v) > MAX(feeder)                => MARKED
+            s.k PER CAST(s.k AS VARCHAR)  => SUM(v) > MAX(feeder * 1.1)          => MARKED
+            m PER s.k                     => SUM(v) / MAX(feeder) > 1.1          => MARKED
+            m PER s.k                     => MAX(v) > MAX(feeder) - 20           => MARKED
+            m PER s.k                     => AVG(v) < MIN(feeder)                => MARKED
+            m + 5 PER live                => SUM(v) > COALESCE(MAX(feeder), 9)   => MARKED
+            m PER s.k                     => MAX(feeder) > 40                    => CERTAIN
+            m PER s.k                     => MAX(v) + 20 > MIN(feeder)           => CERTAIN
+            m PER s.k                     => SUM(v) < 2 * MAX(feeder)            => NONE
+            m PER s.k                     => SUM(v) > MAX(feeder - w)            => NONE
+            m PER s.k                     => SUM(v) > 9 AND MAX(feeder) < 100    => NONE
+            """)
+    void aTablesLimitOnTheReadingsIsPresumedToStayUnderAnyKey(String join, String condition, Raise raise) {
+        String alarm = TENS + "LEFT JOIN meters ON meters.k = " + join + " RAISE WHEN " + condition;
+        String limits = "INSERT INTO meters VALUES (1, 50, TRUE), (2, 50, TRUE)";
+        assertThat(send(new AlarmRig(COLUMNS, alarm).write(500, limits), 5000).changesBy(10_000))
+                .hasSize(1);
+
+        int raises = raise == Raise.NONE ? 0 : 1;
+        AlarmRig partial = send(begunLate(alarm).write(4500, limits), 5000);
+        assertThat(partial.changesBy(10_000)).as("the partial window's raises").hasSize(raises);
+        assertThat(partial.marked()).hasSize(raise == Raise.MARKED ? 1 : 0);
+
+        AlarmRig stalled = send(new AlarmRig(COLUMNS, alarm).write(500, limits).gap(1000, 4000), 5000);
+        assertThat(stalled.changesBy(10_000)).hasSize(raises);
+        assertThat(stalled.shard().raised(0).gap()).isEqualTo(raises == 1);
+    }
+
     /** The sum's sign might have been another, and so the countdown might not have begun. */
     @Test
     void aCountdownKeepsTheMarkOfAPartialWindow() {

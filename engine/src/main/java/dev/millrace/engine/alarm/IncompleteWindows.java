@@ -16,6 +16,7 @@ final class IncompleteWindows {
     private final AlarmRule.OnCondition rule;
     private final @Nullable FollowedTables tables;
     private final Judge judge;
+    private final TableLimits limits;
 
     /** What its partial windows hold. */
     private PartialRows input = PartialRows.EXACT;
@@ -30,6 +31,7 @@ final class IncompleteWindows {
         this.tables = tables;
         this.judge = judge;
         rule = (AlarmRule.OnCondition) plan.rule();
+        limits = new TableLimits(plan.source());
     }
 
     void readPartialRows(PartialRows rows) {
@@ -54,7 +56,7 @@ final class IncompleteWindows {
         }
         Expr change = awaitedBy(state, rule);
         MissingRows missing = new MissingRows(
-                readingsOfWindow, awaited ? change : unless(change, Literals.TRUE), readings, row, judge);
+                readingsOfWindow, limits, awaited ? change : unless(change, Literals.TRUE), readings, row, judge);
         // A key clears only if all its rows would, and some may be missing.
         boolean needsAllRows = plan.judgesRows() && state.isRaised();
         if (!surplus && !needsAllRows && missing.cannotUndoIt()) {

@@ -34,6 +34,7 @@ final class MissingRows {
     private static final Interval CONCEIVABLE = new Interval(1, 0x1p40);
 
     private final PartialRows rows;
+    private final TableLimits limits;
     private final Expr condition;
     private final Readings readings;
     private final int row;
@@ -45,8 +46,9 @@ final class MissingRows {
     private final Map<Expr.Input, Expr> values = new LinkedHashMap<>();
 
     /** It leaves faults with the judge, which belong to no record. */
-    MissingRows(PartialRows rows, Expr condition, Readings readings, int row, Judge judge) {
+    MissingRows(PartialRows rows, TableLimits limits, Expr condition, Readings readings, int row, Judge judge) {
         this.rows = rows;
+        this.limits = limits;
         this.condition = condition;
         this.readings = readings;
         this.row = row;
@@ -61,7 +63,7 @@ final class MissingRows {
     }
 
     /**
-     * Whether it is TRUE if they are like the rows in hand: they leave a mean where it is, and take sums and counts further from zero together.
+     * Whether it is TRUE if they are like the rows in hand: they leave a mean and a table's limit where they are, and take sums and counts further from zero together.
      *
      * @param surplus the window may also have rows that were sent before it began
      */
@@ -115,8 +117,14 @@ final class MissingRows {
         return switch (lean.way()) {
             case NONE -> isNull && lean.isSampled() ? anything(column) : Range.of(value);
             case FIXED -> Range.of(value);
-            case MAX -> isNull ? anything(column) : Range.atLeast(value);
-            case MIN -> isNull ? anything(column) : Range.atMost(value);
+            case MAX, MIN -> {
+                if (limits.isLimitIn(condition, column)) {
+                    yield Range.of(value);
+                }
+                yield isNull
+                        ? anything(column)
+                        : lean.way() == Lean.Way.MAX ? Range.atLeast(value) : Range.atMost(value);
+            }
             case SUM, COUNT, GROUPS -> {
                 Range grown = grown(column, growth, factor);
                 yield isNull ? grown.orNull() : grown;
