@@ -86,6 +86,25 @@ final class AlarmFormsTest {
         assertThat(changes()).as("the changes of one sag").containsExactly("raised", "cleared");
     }
 
+    @Test
+    @KnownBug(value = "XV7", shows = "a raise that counts a presumed one is marked")
+    void aCountOfRaisedKeysKeepsTheMarkOfEach() {
+        desk.world.runFor(11_000 - desk.now() % 10_000);
+        send(0, 1, -1000);
+        desk.world.runFor(1000);
+        desk.sql("CREATE ALARM high ON TUMBLE(s, accepted_at, INTERVAL '10' SECOND) PER m RAISE WHEN SUM(v) > 900;"
+                + "CREATE ALARM a ON RAISED(high) RAISE WHEN COUNT(*) >= 2");
+        send(0, 1, 1000);
+        desk.world.runFor(20_000);
+        send(0, 2, 1000);
+        desk.world.runFor(12_000);
+        assertThat(desk.raised("high").get(0).keys().gap()).isTrue();
+        assertThat(changes()).containsExactly("raised");
+        assertThat(desk.raised("a").get(0).keys().gap())
+                .as("a raise that counts a presumed one is marked")
+                .isTrue();
+    }
+
     private void sagTwice() {
         for (int volts : List.of(230, 190, 230, 190, 230)) {
             desk.world.runFor(3000);

@@ -85,6 +85,21 @@ final class UnpagedTest extends ManyAlarmsDesk {
                 .hasSize(1);
     }
 
+    @Test
+    @KnownBug(value = "XQ8", shows = "the alerts after the replacement")
+    void aSinkThatIsTurnedToAlertmanagerEndsNoRaiseThatAnotherHasJustSent() {
+        desk.sql(HOOK.replace("page", "heir").replace("/api/v2/alerts", "/log"));
+        run(70_000);
+        send(IntStream.of(1), 0);
+        run(2000);
+        send(IntStream.of(1), 1);
+        run(2000);
+        assertThat(firing("m")).containsExactly("1");
+        desk.sql("DROP SINK page;" + PAGE.replace("page", "heir").replace("'0 seconds'", "'1 minute'"));
+        run(40_000);
+        assertThat(firing("m")).as("the alerts after the replacement").containsExactly("1");
+    }
+
     private void reportLoss() {
         desk.reportLoss();
         run(3000);
