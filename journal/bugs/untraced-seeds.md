@@ -71,3 +71,6 @@ Five fail, all on nodes that plan on under 1.4 MB. None showed a loss, a wrong a
 | 6817038 | 458515c9 | `Posted` | A sink of many sent one key's clear and raise twice, and left nothing out. Its post had hung, and 10 s later another node sent the alerts again without the raises of the other keys. [The manual](../../docs/sinks.md) allows that once those keys are shelved, which their later alerts suggest. The check knows a repeat only by equal alerts, so it is probably the check's mistake. The `SHELVE` itself was not looked for, and the check was left as it is |
 
 Seed 7000001 failed `Converges` after c368c617, and that was the workload's mistake. The view now notes a `SHELVE` for every sink, so the workload awaited a refresh from a sink of many that sends JSON, which has none.
+
+At 19a44665, the sixth seed of `MeasuredPatternsTest.underFaults` gave a pattern's notices of late rows too low counts: 13 for 33, 8 for 30, and 3 for 50. It passes at later commits, perhaps only since their timing differs.
+It was not traced. [Steps in parts](../divisible-steps.md) are an unlikely cause, since that run has heaps of 256 MB and parts begin only at a limit. With every fork's epochs forced into parts, an earlier commit passed that test.
