@@ -110,7 +110,7 @@ final class DelaysToldTest {
 
     @Test
     void oneWritersOldBacklogHidesNoOthers() {
-        ward = new Ward(3, PLAIN);
+        ward = Ward.forMinutes(3, PLAIN);
         ward.runFor(620_000);
         ward.read(ward.sick, next());
         long from = freezeAfter(1_000);
@@ -127,7 +127,7 @@ final class DelaysToldTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aStallMarksMeasuredTimeIfTheClusterStampsTheRows(boolean isStampedOnArrival) {
-        ward = new Ward(3, ON_CLOCK).checkingSnapshots();
+        ward = new Ward(3, ON_CLOCK);
         ward.gateway("gateway", () -> ward.sick, 60_000, 1_000, 0);
         if (isStampedOnArrival) {
             ward.sick.node().noteArrivalStamps("s");
@@ -143,7 +143,7 @@ final class DelaysToldTest {
     @ParameterizedTest
     @ValueSource(strings = {"stream", "table", "idle", "first", "unchanged"})
     void aJoinIsToldIfItsTableChangesWhileEitherSideIsDelayed(String frozen) {
-        ward = new Ward(3, JOINED).checkingSnapshots();
+        ward = new Ward(3, JOINED);
         boolean isOfTable = frozen.equals("table") || frozen.equals("idle");
         ward.gateway("gateway", () -> isOfTable || frozen.equals("first") ? ward.well : ward.sick, 60_000, 1_000, 0);
         if (frozen.equals("table")) {
@@ -183,7 +183,7 @@ final class DelaysToldTest {
         ward = new Ward(3, ON_CLOCK + "CREATE STREAM \"Other\" (kw INT);");
         ward.gateway("gateway", () -> ward.well, 60_000, 1_000, 0);
         ward.runFor(3_000);
-        ward.sick.machine().disk().setLatencyMicros(100_000, 1_000);
+        ward.sick.machine().disk().setLatencyMicros(300_000, 1_000);
         ward.sick.machine().kill();
         ward.desk.world.every(20, () -> send(ward.sick, "Other", null, "{}"));
         ward.runFor(20_000);
@@ -208,7 +208,7 @@ final class DelaysToldTest {
 
     @Test
     void aQueryThatIsCreatedJustAfterItLacksTheRowsOfTheStep() {
-        ward = new Ward(3, ON_CLOCK).checkingSnapshots();
+        ward = new Ward(3, ON_CLOCK);
         stepAllClocks(30_000);
         ward.runFor(10_000);
         ward.desk.sql(count("later", "TUMBLE(s, ts, INTERVAL '10 s')"));

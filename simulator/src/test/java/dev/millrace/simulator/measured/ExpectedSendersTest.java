@@ -31,12 +31,13 @@ final class ExpectedSendersTest {
         NEW_IDS_THAT_FINISH
     }
 
-    private final Ward ward = new Ward(5, ON_CLOCK);
+    private Ward ward;
     private long sequence;
 
     @ParameterizedTest
     @CsvSource({"1, true, false", "1, false, true", "20, true, true", "20, false, false"})
     void aSenderThatHadStoppedLapsesThoughItsNodeIsDead(int requests, boolean hasId, boolean leaderDiesToo) {
+        ward = Ward.forMinutes(5, ON_CLOCK);
         ward.gateway("steady", () -> ward.well, 3_000, 1_000, 0);
         for (int request = 0; request < requests; request++) {
             ward.read(ward.sick, hasId ? next() : null);
@@ -57,6 +58,7 @@ final class ExpectedSendersTest {
     @ParameterizedTest
     @CsvSource({"10000, false", "200, true"})
     void oneWhoseRequestWasDueDoesNot(long periodMs, boolean takesNewIds) {
+        ward = Ward.forMinutes(5, ON_CLOCK);
         for (int request = 0; request < 4; request++) {
             ward.runFor(periodMs);
             ward.read(ward.sick, takesNewIds ? new ProducerNumber("run" + request, 0) : next());
@@ -72,6 +74,7 @@ final class ExpectedSendersTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aProducerThatHasFinishedIsAwaitedAtNoNode(boolean isFrozenFirst) {
+        ward = new Ward(5, ON_CLOCK);
         ward.read(ward.sick, next());
         ward.read(ward.sick, next());
         ward.runFor(500);
@@ -90,6 +93,7 @@ final class ExpectedSendersTest {
 
     @Test
     void andEndsNoOthersWait() {
+        ward = new Ward(5, ON_CLOCK);
         ward.desk.world.every(100, () -> ward.read(ward.sick, next()));
         ward.runFor(2_000);
         ward.read(ward.sick, new ProducerNumber("once", 0));
@@ -103,6 +107,7 @@ final class ExpectedSendersTest {
     @ParameterizedTest
     @EnumSource
     void aRareSenderIsAwaitedAfterARestart(Rare sender) {
+        ward = Ward.forMinutes(5, ON_CLOCK);
         report(sender);
         ward.runFor(RARE_MS);
         report(sender);
@@ -124,7 +129,7 @@ final class ExpectedSendersTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void neitherAnElectionNorARestartForgetsThatAProducerTakesTurns(boolean restarts) {
-        ward.checkingSnapshots();
+        ward = new Ward(5, ON_CLOCK);
         List<Host> nodes = List.of(ward.sick, ward.well);
         boolean[] isResting = {false};
         long[] turn = {0};
@@ -154,6 +159,7 @@ final class ExpectedSendersTest {
     @ParameterizedTest
     @ValueSource(longs = {0, 20, 200})
     void aNodeThatWakesMarksNothingForAProducerThatLeftIt(long deafMs) {
+        ward = new Ward(5, ON_CLOCK);
         Host[] entry = {ward.sick};
         ward.gateway(
                 "gateway",
@@ -179,6 +185,7 @@ final class ExpectedSendersTest {
 
     @Test
     void aRequestThatAStartingNodeTookDoesNotSeemToHaveGoneElsewhere() {
+        ward = new Ward(5, ON_CLOCK);
         ward.read(ward.sick, next());
         ward.runFor(20_000);
         ward.sick.machine().disk().setLatencyMicros(50_000, 1_000);
@@ -194,6 +201,7 @@ final class ExpectedSendersTest {
 
     @Test
     void aProducerThatMovesToACrowdedNodeIsSeenToMove() {
+        ward = Ward.forMinutes(5, ON_CLOCK);
         for (int producer = 0; producer < 1_100; producer++) {
             ward.read(ward.well, new ProducerNumber("meter" + producer, 0));
             ward.runFor(2);

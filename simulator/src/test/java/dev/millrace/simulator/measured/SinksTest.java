@@ -48,9 +48,13 @@ class SinksTest {
             victim.machine().kill();
             desk.world.runFor(10_000);
             // If the victim served the stream, the others tell of its stall.
+            String raise = format.equals("json") ? "\"raised\"" : "\"alertname\":\"off\"";
             var raises = posts(desk).stream()
-                    .filter(post -> !new String(post.body().toArray(), StandardCharsets.UTF_8).contains("\"delayed\""))
+                    .filter(post -> new String(post.body().toArray(), StandardCharsets.UTF_8).contains(raise))
                     .toList();
+            assertThat(posts(desk))
+                    .allMatch(post -> raises.contains(post)
+                            || new String(post.body().toArray(), StandardCharsets.UTF_8).contains("\"delayed\""));
             assertThat(raises).hasSizeGreaterThan(2);
             assertThat(raises.stream()
                             .map(post -> List.of(post.key(), post.body()))

@@ -53,7 +53,7 @@ final class StuckRequestsTest {
     @ParameterizedTest
     @CsvSource({"0, 40000", "10000, 60000", "30000, 90000", "10000, 400000"})
     void aProducerBehindABalancerHasNotLeftAFrozenNode(long restMs, long frozenMs) {
-        ward = new Ward(3, ON_CLOCK);
+        ward = Ward.forMinutes(3, ON_CLOCK);
         ward.gateway("gateway", inTurn(restMs), 3_000, 1_000, 0);
         long from = freezeAfter(8_000);
         ward.runFor(frozenMs + 25_000);
@@ -64,7 +64,7 @@ final class StuckRequestsTest {
 
     @Test
     void itCostsNoMarkWhileItsRequestsGetThrough() {
-        ward = new Ward(3, ON_CLOCK);
+        ward = Ward.forMinutes(3, ON_CLOCK);
         ward.gateway("gateway", inTurn(1_000_000), 500, 1_000, 0);
         long from = freezeAfter(8_000);
         ward.runFor(60_000);
@@ -79,7 +79,7 @@ final class StuckRequestsTest {
     @ParameterizedTest
     @CsvSource({"true, 25000", "false, 320000"})
     void norForLongIfItOnlySlowsDown(boolean isKilled, long leftByMs) {
-        ward = new Ward(3, NO_WATERMARK);
+        ward = Ward.forMinutes(3, NO_WATERMARK);
         Supplier<Host> nodes = inTurn(0);
         for (int request = 0; request < 50; request++) {
             ward.read(nodes.get(), next());
@@ -210,7 +210,7 @@ final class StuckRequestsTest {
     @ParameterizedTest
     @CsvSource({"true, 8000", "false, 8000", "false, 45000", "false, 100000"})
     void aStallInAReplayOfSeveralProducersLeavesNoWindowShortAndUnmarked(boolean isOfAll, long frozenMs) {
-        ward = new Ward(3, ON_DATA).checkingSnapshots();
+        ward = new Ward(3, ON_DATA);
         long behindMs = 2 * 86_400_000;
         ward.gateway("first", () -> ward.well, 200_000, 1_000, behindMs);
         ward.gateway("second", () -> ward.sick, 200_000, 30, behindMs);

@@ -33,11 +33,18 @@ final class Ward {
 
     /** @param stream creates {@code s}, with a watermark on {@code ts} or with none */
     Ward(int nodes, String stream) {
+        this(nodes, stream, true);
+    }
+
+    private Ward(int nodes, String stream, boolean checksSnapshots) {
         desk = new Desk(
                 Shape.ofNodes(nodes),
                 stream
                         + count("arrival", "TUMBLE(s, accepted_at, INTERVAL '1 s')")
                         + (stream.contains("WATERMARK") ? count("measured", "TUMBLE(s, ts, INTERVAL '1 s')") : ""));
+        if (checksSnapshots) {
+            Repeatable.watch(desk.fleet);
+        }
         String leader = desk.status().leader();
         List<Host> hosts = desk.fleet.hosts();
         firstLeader = hosts.stream()
@@ -51,10 +58,9 @@ final class Ward {
         desk.world.runFor(1_000 - desk.now() % 1_000);
     }
 
-    /** Also checks that voters which start from snapshots make the same ticks. That is too slow for runs of many minutes. */
-    Ward checkingSnapshots() {
-        Repeatable.watch(desk.fleet);
-        return this;
+    /** With no check that voters which start from snapshots make the same ticks. That is too slow for a run of minutes. */
+    static Ward forMinutes(int nodes, String stream) {
+        return new Ward(nodes, stream, false);
     }
 
     long now() {
