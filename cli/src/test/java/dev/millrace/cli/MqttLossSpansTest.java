@@ -53,7 +53,6 @@ class MqttLossSpansTest extends MqttFixture {
     }
 
     @Test
-    @KnownBug(value = "XG1", shows = "what is told of the drop", seconds = 240)
     void aDropIsToldThoughNoMessageFollowsIt() throws Exception {
         broker.close();
         broker = Mosquitto.withDefaults(dir, FreePorts.inARow(1));

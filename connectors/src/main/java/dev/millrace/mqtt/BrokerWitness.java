@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * Tells of the losses that no packet id shows, unless the broker rules them out. While messages wait in it, a broker may drop some before
  * it numbers them, or lose them in a crash. Mosquitto numbers each as it queues it, and says when it started. See
  * journal/bugs/g33-brokers-loss-that-no-id-shows.md.
+ *
+ * <p>A full queue drops the newest messages, and no more may come. So behind a backlog it has the broker number one more, whose id shows
+ * {@link Delivery} any drop.
  */
 final class BrokerWitness {
     static final String VERSION = "$SYS/broker/version";
@@ -37,6 +40,9 @@ final class BrokerWitness {
         CompletableFuture<Integer> ask();
 
         void stopAsking();
+
+        /** Has the broker send its version once, with a packet id. */
+        void askForId();
     }
 
     /** A longer time between two saves counts as an absence. */
@@ -49,6 +55,9 @@ final class BrokerWitness {
 
     /** Mosquitto renews its uptime every 11 s by default. */
     private static final long RENEWAL_MS = 30_000;
+
+    /** Mosquitto's queue holds 1,000 by default, and held this many before 2.0. */
+    private static final int LEAST_QUEUE = 100;
 
     /** It counts whole seconds. */
     private static final long ROUNDING_MS = 1_000;
@@ -73,6 +82,11 @@ final class BrokerWitness {
     private boolean mayHaveRestarted = true;
     private boolean wasDrained;
     private boolean hasStalled;
+
+    /** Whether messages may have waited through an absence or a stall, since it last asked for an id. */
+    private boolean mayHaveWaited = true;
+
+    private long countWhenDrained;
     private long lastSavedAt;
     private long toldAt;
     private int asks;
@@ -85,6 +99,7 @@ final class BrokerWitness {
     BrokerWitness(Ledger ledger, @Nullable Line line) {
         this.ledger = ledger;
         this.line = line;
+        countWhenDrained = ledger.session().bookmark().count();
     }
 
     /** Whether the connector's own filters leave the broker's topics to the witness. */
@@ -128,8 +143,21 @@ final class BrokerWitness {
                 grant = null;
             }
         }
+        if (isDrained && line != null) {
+            askForIdIfDue(line);
+        }
         wasDrained = isDrained;
         lastSavedAt = ledger.savedAt();
+    }
+
+    /** Only a queue that is drained is sure to have room for the answer. */
+    private void askForIdIfDue(Line open) {
+        long count = ledger.session().bookmark().count();
+        if (count - countWhenDrained >= LEAST_QUEUE || (mayHaveWaited && isMosquitto)) {
+            mayHaveWaited = false;
+            open.askForId();
+        }
+        countWhenDrained = count;
     }
 
     private void noteWaits(boolean isDrained) {
@@ -139,6 +167,7 @@ final class BrokerWitness {
         boolean haveWaited =
                 (hasStalled || hasJustStalled || hasHadNearlyExpired) && bookmark.receipt() != Bookmark.Receipt.SETTLED;
         hasStalled = !haveWaited && (hasJustStalled || (hasStalled && !isDrained));
+        mayHaveWaited |= hasJustStalled || haveWaited;
         if (haveWaited) {
             hasHadNearlyExpired = false;
             if (!isMosquitto && ledger.session().doubtedSince() == 0) {

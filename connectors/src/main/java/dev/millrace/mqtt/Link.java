@@ -182,12 +182,19 @@ final class Link extends SimpleChannelInboundHandler<MqttMessage> implements Fee
         return subscribe(BrokerWitness.UPTIME, MqttQoS.AT_MOST_ONCE, true);
     }
 
+    /** The broker queues its retained version as it grants the subscription, so that may end at once. */
+    CompletableFuture<Integer> askForId() {
+        CompletableFuture<Integer> grant = subscribe(BrokerWitness.VERSION, true);
+        var unused = unsubscribe(BrokerWitness.VERSION);
+        return grant;
+    }
+
     void stopAskingAboutBroker() {
         List.of(BrokerWitness.VERSION, BrokerWitness.UPTIME).forEach(this::unsubscribe);
     }
 
     private CompletableFuture<Integer> subscribe(String topic, MqttQoS qos, boolean needsRetained) {
-        int packetId = ++lastPacketId;
+        int packetId = nextPacketId();
         CompletableFuture<Integer> grant = new CompletableFuture<>();
         granted.put(packetId, grant);
         MqttSubscriptionOption option = isOldVersion
@@ -211,12 +218,17 @@ final class Link extends SimpleChannelInboundHandler<MqttMessage> implements Fee
     /** Gives whether the broker says that there was such a subscription. */
     CompletableFuture<Boolean> unsubscribe(String topic) {
         CompletableFuture<Boolean> unsubscribed = new CompletableFuture<>();
-        ended.put(++lastPacketId, unsubscribed);
+        ended.put(nextPacketId(), unsubscribed);
         channel.writeAndFlush(MqttMessageBuilders.unsubscribe()
                 .messageId(lastPacketId)
                 .addTopicFilter(topic)
                 .build());
         return unsubscribed;
+    }
+
+    private int nextPacketId() {
+        lastPacketId = lastPacketId % Message.MOST_ID + 1;
+        return lastPacketId;
     }
 
     @Override
@@ -288,11 +300,11 @@ final class Link extends SimpleChannelInboundHandler<MqttMessage> implements Fee
         } else if (packet instanceof MqttConnAckMessage connected) {
             answer.complete(connected.variableHeader());
         } else if (packet instanceof MqttSubAckMessage subscribed) {
-            Optional.ofNullable(granted.get(subscribed.variableHeader().messageId()))
+            Optional.ofNullable(granted.remove(subscribed.variableHeader().messageId()))
                     .ifPresent(grant ->
                             grant.complete(subscribed.payload().reasonCodes().get(0)));
         } else if (packet instanceof MqttUnsubAckMessage answered) {
-            Optional.ofNullable(ended.get(answered.variableHeader().messageId()))
+            Optional.ofNullable(ended.remove(answered.variableHeader().messageId()))
                     .ifPresent(end -> end.complete(
                             answered.payload().unsubscribeReasonCodes().equals(List.of((short) 0))));
         } else if (packet.fixedHeader().messageType() == MqttMessageType.PINGRESP) {

@@ -231,8 +231,17 @@ public final class MqttImport {
         BrokerWitness.Line line = new BrokerWitness.Line() {
             @Override
             public CompletableFuture<Integer> ask() {
+                return counted(link::askAboutBroker);
+            }
+
+            @Override
+            public void askForId() {
+                var unused = counted(link::askForId);
+            }
+
+            private CompletableFuture<Integer> counted(Supplier<CompletableFuture<Integer>> question) {
                 unansweredAsks.incrementAndGet();
-                return link.askAboutBroker().whenComplete((qos, failure) -> unansweredAsks.set(0));
+                return question.get().whenComplete((qos, failure) -> unansweredAsks.set(0));
             }
 
             @Override

@@ -15,11 +15,12 @@ class BrokerWitnessTest implements BrokerWitness.Ledger, BrokerWitness.Line {
     private static final long LEFT_AT = 1_000_000;
 
     private final List<Long> lostSince = new ArrayList<>();
-    private final BrokerWitness witness = new BrokerWitness(this, this);
     private Session session = Session.parse("").connectedAt(LEFT_AT);
+    private final BrokerWitness witness = new BrokerWitness(this, this);
     private long time = LEFT_AT + 60_000;
     private boolean isMosquitto;
     private long startedAt;
+    private int idsAskedFor;
 
     /** A retained uptime is up to 10 s too low, so it can rule a restart out, and cannot show one. */
     @ParameterizedTest
@@ -70,6 +71,31 @@ class BrokerWitnessTest implements BrokerWitness.Ledger, BrokerWitness.Line {
         assertThat(lostSince).containsExactly(LEFT_AT);
     }
 
+    @ParameterizedTest
+    @CsvSource({"99, 0", "100, 1"})
+    void anIdIsAskedForOnceARunThatCouldFillAQueueHasDrained(int messages, int asks) {
+        run(1_000, true);
+        session = session.with(Bookmark.parse(messages + " 0000000000010001 HELD 0 true " + LEFT_AT, ""));
+        run(1_000, false);
+        assertThat(idsAskedFor).isZero();
+        run(5_000, true);
+
+        assertThat(idsAskedFor).isEqualTo(asks);
+    }
+
+    @Test
+    void soItIsOfMosquittoAfterEachAbsenceAndStall() {
+        isMosquitto = true;
+        doubt(LEFT_AT);
+        run(5_000, true);
+        assertThat(idsAskedFor).isEqualTo(1);
+        time += 5_000;
+        run(5_000, true);
+
+        assertThat(idsAskedFor).isEqualTo(2);
+        assertThat(lostSince).isEmpty();
+    }
+
     private void run(long ms, boolean isDrained) {
         for (long end = time + ms; time < end; time += 250) {
             witness.advance(isDrained);
@@ -87,6 +113,11 @@ class BrokerWitnessTest implements BrokerWitness.Ledger, BrokerWitness.Line {
             answer(BrokerWitness.UPTIME, (time - startedAt - 10_000) / 1000 + " seconds", true);
         }
         return CompletableFuture.completedFuture(0);
+    }
+
+    @Override
+    public void askForId() {
+        idsAskedFor++;
     }
 
     @Override
