@@ -11,7 +11,7 @@ another tick", and after a restart all three nodes did, for good. A lone node ra
 needed a rule for ties, and a level.
 
 The leader's code now has the state only as an `AgreedState`, which has no method that writes. The view inside it can still be changed, so `ArchitectureTest` forbids that call to the controllers. Neither would catch a read that writes.
-So the simulator's `Repeatable` compares each voter's whole snapshot with that of a replay, every few ticks. It found one more difference, which changed no tick: a query that passed to another owner had another place in the snapshot after a restore. It now goes last. The only other map in order of access, in `AlarmCounts`, is a cache that changes no answer.
+A form of the simulator's `Repeatable` that compares each voter's whole snapshot with a replay's, every few ticks, was written and run, but is not in the simulator yet. It catches the old read at once. It also found one more difference, which changed no tick: a query that passed to another owner had another place in the snapshot after a restore. It now goes last. The only other map in order of access, in `AlarmCounts`, is a cache that changes no answer.
 
 **The way back.** In a stuck folder the leader has acknowledged records that a replay refuses, and its reason is not in the log.
 
