@@ -1,6 +1,6 @@
 # L51: Kubernetes' `fsGroup` makes a restart look like a restore
 
-It is open for nodes that were killed. [Voters now vouch](0.7.0-l51-voters-vouch-for-a-folder.md) for those that were stopped in order. The error and the manual now name the cause and the setting that avoids it.
+It is open. The error and the manual now name the cause and the setting that avoids it.
 
 **How it shows.** A kubelet runs `chown` and `chmod` on every file whenever it mounts a volume for a pod with an `fsGroup`. With those commands imitated, two nodes of three that restarted together stopped the cluster,
 which asked for `accept-loss`. The known issue had listed only a needless notice of a possible loss.
@@ -28,6 +28,6 @@ These options were weighed by reasoning, and none was built:
 | Excuse `ctime`s that all lie close together | So do those of a quick restore |
 
 **The best lead** is outside the folder. The voter that stayed up knows how far each of the others had acknowledged. If a suspected copy still holds all that, and its last vote, it could be trusted again.
-That changes the rules of elections, so it needs the simulator's full attention.
+That changes the rules of elections, so it needs the simulator's full attention. [One attempt](0.7.0-l51-voters-vouch-for-a-folder.md) was unsafe.
 
 **Tests.** `FileDiskTest.aFolderWhoseModesWereChangedIsNoCopy` keeps its mark. `LostEndTest` checks the error's words.

@@ -55,5 +55,5 @@ This is an independent reading by a model, which wrote none of these changes. It
 
 Most name a bug that has a marked test and a row in the known issues. These two have neither.
 
-- [Failures](../../docs/failures.md#copies-of-data-folders) says to stop a voter that was cut off and declared lost before restoring the others. That restore is caught by 0.6.0, and the [fix of L51](../bugs/0.7.0-l51-voters-vouch-for-a-folder.md) lets it pass untold.
+- The manual had gained a caveat about a restore that the [fix of L51](../bugs/0.7.0-l51-voters-vouch-for-a-folder.md) let pass untold. That fix has been taken out, with its caveat.
 - [Sinks](../../docs/sinks.md#each-raise-pages) says that a key's later outage may page nobody if the receiver refuses to list its alerts. So Q1 is still open there.

@@ -36,7 +36,6 @@ import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Token;
 import dev.millrace.engine.Lookup;
 import dev.millrace.engine.time.Holds;
-import dev.millrace.engine.time.rules.Level10;
 import dev.millrace.records.Ack;
 import dev.millrace.records.Name;
 import dev.millrace.records.OnTime;
@@ -98,17 +97,6 @@ public final class Node implements Backend {
     public CompletableFuture<Void> prepareToStop() {
         return onLoop(ready -> LeadershipTransfer.begin(
                 environment, parts.consensus, () -> releaseProducersIfDrained(() -> ready.complete(null))));
-    }
-
-    /** The last step of a stop, after which other voters can vouch for this one's folder. Safe from any thread. */
-    public CompletableFuture<Void> stopVoting() {
-        return onLoop(done -> {
-            if (parts.ticks.view().follows(Level10.VOTERS_NOTE_THEIR_STOPS)) {
-                parts.consensus.leave(() -> done.complete(null));
-            } else {
-                done.complete(null);
-            }
-        });
     }
 
     private void releaseProducersIfDrained(Runnable then) {

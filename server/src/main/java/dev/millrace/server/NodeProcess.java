@@ -131,7 +131,6 @@ public final class NodeProcess {
         node.onPortClosed();
         running.sendClientsAway(LAST_REPLIES_MS);
         awaitBriefly(node.prepareToStop());
-        awaitBriefly(node.stopVoting());
     }
 
     private static void awaitBriefly(CompletableFuture<Void> step) {

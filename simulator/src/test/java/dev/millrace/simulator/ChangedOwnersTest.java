@@ -11,35 +11,28 @@ import dev.millrace.simulator.world.FakeDisk;
 import dev.millrace.testkit.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** After chown, a folder looks as it does when it is restored from a copy. The first of three nodes keeps its own. */
 class ChangedOwnersTest {
     private final Scene scene = new Scene(3, "SELECT id FROM s");
     private final List<Host> others = scene.fleet.hosts().subList(1, 3);
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void theVoterThatStayedUpVouchesForTheOthersEachTime(boolean isBehind) {
-        for (int round = 0; round < 3; round++) {
-            scene.machine(0).disk().setLatencyMicros(isBehind ? 200_000 : 1000, 10);
-            assertThat(scene.await(scene.ingest(1, round, 1)).firstOffset()).isEqualTo(round);
-            List<FakeDisk.Image> folders = stopOthers();
-            scene.machine(0).disk().setLatencyMicros(1000, 10);
-            startOthersOn(folders);
-            scene.awaitReady();
-        }
+    @KnownBug(value = "L51", shows = "have lost their logs or been restored")
+    @Test
+    void theClusterGoesOnWithFoldersThatMissedNothing() {
+        scene.await(scene.ingest(1, 1, 1));
+        startOthersOn(stopOthers());
+        scene.await(scene.node(0).status());
         ClusterView view = ((Node) scene.node(0)).view();
 
-        assertThat(view.nextOffset(0)).isEqualTo(3);
+        assertThat(view.nextOffset(0)).isEqualTo(1);
         assertThat(view.losses().isEmpty()).isTrue();
     }
 
     @Test
-    void itDoesNotForFoldersThatAreOlderThanTheirLastStart() {
+    void itStopsForFoldersThatAreOlderThanTheirLastStart() {
         List<FakeDisk.Image> old = stopOthers();
-        startOthersOn(old);
+        others.forEach(Host::release);
         scene.awaitReady();
         scene.await(scene.ingest(1, 1, 1));
         stopOthers();
@@ -49,7 +42,7 @@ class ChangedOwnersTest {
     }
 
     @Test
-    void norForCopiesOfRunningNodes() {
+    void andForCopiesOfRunningNodes() {
         List<FakeDisk.Image> live = foldersOfOthers();
         scene.await(scene.ingest(1, 1, 1));
         stopOthers();
@@ -59,22 +52,12 @@ class ChangedOwnersTest {
     }
 
     @Test
-    void norOnceItHasRestartedItself() {
-        List<FakeDisk.Image> folders = stopOthers();
-        scene.machine(0).kill();
-        scene.world.runFor(5000);
-        startOthersOn(folders);
-
-        assertStopped();
-    }
-
-    @KnownBug(value = "XL51", shows = "an acknowledged record is gone, untold")
-    @Test
-    void norForARestoreThatItMissedWhileItWasCutOffAndDeclaredLost() {
+    void aRestoreIsCaughtThoughTheThirdMissedItWhileItWasDeclaredLost() {
         List<FakeDisk.Image> old = stopOthers();
         String third = scene.machine(0).address();
         scene.world.network().isolate(third);
-        startOthersOn(old);
+        others.forEach(Host::release);
+        scene.world.runFor(5000);
         scene.await(scene.node(1).setStanding(third, Member.Standing.LOST).exceptionally(unanswered -> null));
         scene.world.runFor(10_000);
         scene.await(scene.node(1).setStanding(third, Member.Standing.LOST).exceptionally(unanswered -> null));
@@ -96,7 +79,6 @@ class ChangedOwnersTest {
 
     private List<FakeDisk.Image> stopOthers() {
         for (Host host : others) {
-            scene.await(((Node) host.node()).stopVoting());
             host.hold();
             host.machine().kill();
         }

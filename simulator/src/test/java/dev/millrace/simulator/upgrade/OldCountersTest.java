@@ -34,7 +34,7 @@ final class OldCountersTest {
         for (int step = 0; step < 4 * levels.length; step++) {
             String row = "{\"meter_id\":900,\"ts\":%d,\"kw\":%d}"
                     .formatted(from + step * day / 4 + 1, levels[step / 4] + step % 4);
-            site.await(site.as(Site.ADMIN)
+            site.await(site.as(Site.ADMIN, 0)
                     .ingest("history", RecordFormat.NDJSON, Bytes.of(row.getBytes(StandardCharsets.UTF_8)), null));
         }
         world.runFor(10_000);

@@ -50,9 +50,6 @@ public interface Consensus {
     /** Rises with each election. It is 0 on a node that is no voter. */
     int term();
 
-    /** For a process that is about to end. It takes no further part, and its log says so durably when {@code then} runs. */
-    void leave(Runnable then);
-
     /** An operator's word that this node's disk is gone for good, so that the vote gate stops waiting for it. */
     void declareLost(String address);
 

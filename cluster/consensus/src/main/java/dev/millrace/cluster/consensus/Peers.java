@@ -2,7 +2,6 @@ package dev.millrace.cluster.consensus;
 
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Messenger;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,15 +18,10 @@ final class Peers {
     private static final long UNKNOWN = 0;
     private static final long LISTEN_STEP_MS = 50;
     private static final int LISTEN_STEPS = 10;
-    private static final int STARTS_KEPT = 8;
 
     private final Environment environment;
     private final Messenger messenger;
     private final Map<String, Long> starts = new HashMap<>();
-
-    /** The last few of each node, in the order in which they were first heard of. */
-    private final Map<String, List<Long>> histories = new HashMap<>();
-
     private long ownStart;
     private int stepsListened;
 
@@ -52,21 +46,7 @@ final class Peers {
 
     /** A late message can bring back an earlier start. Its successor corrects that when it is next addressed. */
     void noteStart(String address, long start) {
-        Long before = starts.put(address, start);
-        if (start == UNKNOWN || (before != null && before == start)) {
-            return;
-        }
-        List<Long> history = histories.computeIfAbsent(address, none -> new ArrayList<>());
-        if (!history.contains(start)) {
-            history.add(start);
-            history.subList(0, Math.max(0, history.size() - STARTS_KEPT)).clear();
-        }
-    }
-
-    /** Whether these are the last two starts that this process has heard of from that node. */
-    boolean areLastStarts(String address, long earlier, long later) {
-        List<Long> history = histories.getOrDefault(address, List.of());
-        return history.subList(Math.max(0, history.size() - 2), history.size()).equals(List.of(earlier, later));
+        starts.put(address, start);
     }
 
     List<Start> knownStarts(Roster roster) {

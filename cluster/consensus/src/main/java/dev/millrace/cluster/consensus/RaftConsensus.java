@@ -90,11 +90,6 @@ public final class RaftConsensus implements Consensus {
                 voter.serveSnapshot(request, reply);
             }
         });
-        messenger.answer(
-                Vouching.VouchWanted.class,
-                Vouching.Vouch.class,
-                (from, question, reply) ->
-                        reply.accept(new Vouching.Vouch(voter != null && voter.vouchesFor(from, question))));
         messenger.meetStrangers(RaftGreeting.class, this::askForStanding);
 
         SealedFile.Content stored = RaftIdentity.file(environment.disk()).read();
@@ -207,19 +202,6 @@ public final class RaftConsensus implements Consensus {
         }
         voter.whenLeading(leadership -> leadership.handOver(suits));
         return !isLeader();
-    }
-
-    @Override
-    public void leave(Runnable then) {
-        if (voter == null || voters().size() < 2) {
-            then.run();
-            return;
-        }
-        Voter leaving = voter;
-        voter = null;
-        changingSeat = true;
-        leaving.close(true);
-        diskQueue.run(() -> {}, then);
     }
 
     @Override
@@ -503,7 +485,7 @@ public final class RaftConsensus implements Consensus {
 
     private void replaceStoredState(RaftIdentity next, Runnable beginLog, Runnable then) {
         if (voter != null) {
-            voter.close(false);
+            voter.close();
             voter = null;
         }
         identity = next;

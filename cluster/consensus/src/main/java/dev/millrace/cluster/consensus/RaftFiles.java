@@ -32,7 +32,7 @@ final class RaftFiles {
 
     private static final Codec<Writes> WRITES = Codec.of(Writes.class);
 
-    sealed interface Write permits Ballot, Put, Clear, Completeness, Stopped {}
+    sealed interface Write permits Ballot, Put, Clear, Completeness {}
 
     record Ballot(int term, @Nullable Seat votedFor) implements Write {}
 
@@ -45,20 +45,16 @@ final class RaftFiles {
     /** Whether the log has all that this seat ever acknowledged, as far as a disk can know. See {@link VoteGate}. */
     record Completeness(boolean complete) implements Write {}
 
-    /** The last write of a start that was stopped in order, with a log that was complete. Only from level 10. See {@link Vouching}. */
-    record Stopped(long start) implements Write {}
-
     record Writes(List<Write> writes) {}
 
-    /** If the files are damaged, the entries are left out. {@code stopped} is null unless that is the last write. */
+    /** If the files are damaged, the entries are left out. */
     record Contents(
             Ballot ballot,
             LoadedSnapshot snapshot,
             List<Entry> entries,
             boolean damaged,
             boolean complete,
-            boolean restored,
-            @Nullable Stopped stopped) {}
+            boolean restored) {}
 
     private final Disk disk;
     private final DiskAccount account;
@@ -67,7 +63,6 @@ final class RaftFiles {
     private final Map<Integer, Long> highestIndexBySegment = new HashMap<>();
     private Ballot ballot = new Ballot(0, null);
     private boolean complete;
-    private @Nullable Stopped stopped;
     private @Nullable Contents contents;
 
     /** Put off until the first write, so that a voter which is kept from starting leaves the evidence alone. */
@@ -109,7 +104,7 @@ final class RaftFiles {
         boolean damaged = !intact || (!tail.isEmpty() && tail.get(0).index() != snapshot.index() + 1);
         needsRepair = damaged || (tail.isEmpty() && !entries.isEmpty());
         complete &= !damaged;
-        contents = new Contents(ballot, loaded, damaged ? List.of() : tail, damaged, complete, restored, stopped);
+        contents = new Contents(ballot, loaded, damaged ? List.of() : tail, damaged, complete, restored);
     }
 
     static boolean exist(Disk disk) {
@@ -254,7 +249,6 @@ final class RaftFiles {
     }
 
     private void note(int segment, Write write) {
-        stopped = write instanceof Stopped last ? last : null;
         if (write instanceof Ballot newBallot) {
             ballot = newBallot;
         } else if (write instanceof Completeness completeness) {

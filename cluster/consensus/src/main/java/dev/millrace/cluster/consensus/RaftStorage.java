@@ -177,16 +177,9 @@ final class RaftStorage implements RaftStore {
         snapshotQueue.submit(files::scrubSnapshot, then);
     }
 
-    /**
-     * Unsynced writes are dropped, and nothing that waits for them runs.
-     *
-     * @param last for the end of the log, if that is known to have all that was acknowledged
-     */
-    void close(RaftFiles.@Nullable Stopped last) {
+    /** Unsynced writes are dropped, and nothing that waits for them runs. */
+    void close() {
         closed = true;
-        if (last != null && completeOnDisk) {
-            logQueue.post(() -> files.write(List.of(last)));
-        }
         logQueue.post(files::close);
     }
 

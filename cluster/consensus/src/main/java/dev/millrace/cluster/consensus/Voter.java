@@ -78,7 +78,6 @@ final class Voter {
     private final Elections elections;
     private final RaftScrubber scrubber;
     private final SnapshotFetcher fetcher;
-    private final @Nullable Vouching vouching;
     private @Nullable Leadership leadership;
     private @Nullable String announcedLeader;
     private @Nullable Members committed;
@@ -115,25 +114,6 @@ final class Voter {
         elections = new Elections(host, node, gate, clock, storage, this::lead);
         scrubber = new RaftScrubber(host, identity, storage, executor, this::takeSnapshot);
         fetcher = new SnapshotFetcher(host, this::onSnapshotOffer);
-        RaftFiles.Stopped stopped = stored.restored() && stored.complete() ? stored.stopped() : null;
-        vouching = stopped == null
-                ? null
-                : new Vouching(
-                        host.messenger(),
-                        stopped.start(),
-                        host.peers().ownStart(),
-                        latest().roster(),
-                        this::onVouchedFor);
-    }
-
-    private void onVouchedFor() {
-        LOG.info("The files in raft/ look like a copy, but other voters vouch that they are the newest");
-        markComplete();
-    }
-
-    boolean vouchesFor(String voter, Vouching.VouchWanted question) {
-        return latest().roster().index() == question.rosterIndex()
-                && host.peers().areLastStarts(voter, question.stoppedStart(), question.start());
     }
 
     void start() {
@@ -148,13 +128,9 @@ final class Voter {
         scrubber.start();
     }
 
-    /** @param isLastOfStart whether this start will never take part again, and its log is to say so */
-    void close(boolean isLastOfStart) {
+    void close() {
         executor.close();
-        storage.close(
-                isLastOfStart && gate.isOpen()
-                        ? new RaftFiles.Stopped(host.peers().ownStart())
-                        : null);
+        storage.close();
         fetcher.close();
         host.state().read(new ByteReader(Bytes.EMPTY)).install();
         host.state().onLeaderChanged();
@@ -238,9 +214,6 @@ final class Voter {
 
     void hear(String from, ClusterKnowledge theirs, boolean isFresh) {
         gate.hear(from, theirs, isFresh);
-        if (vouching != null && isFresh && storage.isRestored()) {
-            vouching.ask(from);
-        }
         introduceIfDue();
     }
 
@@ -407,7 +380,7 @@ final class Voter {
     }
 
     private void introduceIfDue() {
-        if (gate.isIntroduced() || (vouching != null && vouching.awaitsAnAnswer())) {
+        if (gate.isIntroduced()) {
             return;
         }
         ClusterKnowledge mine = standing();
