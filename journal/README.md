@@ -3,6 +3,7 @@
 Each file here records one design decision: the problem, what was tried and measured, and why one way was chosen. It was true when it was written, and [the manual](../README.md#documentation) says what holds today.
 
 - [bugs/](bugs) has a file for each bug. Most are named by its id, which an open one also has in the [known issues](../docs/known-issues.md).
+- [open-in-0.7.0](open-in-0.7.0.md) lists all that is still to be fixed or checked for the next release.
 - [runs/](runs/README.md) has the records of benchmarks, promise checks and readings of changed tests.
 
 ## The way in: requests, credit and the log
@@ -99,6 +100,9 @@ Each file here records one design decision: the problem, what was tried and meas
 - [stopped-queries](stopped-queries.md): A query's stop is in the log
 - [learning-pace](learning-pace.md): Pacing new queries by what they cost to learn
 - [long-requests](long-requests.md): Requests that create many queries
+- [planning-has-one-budget](planning-has-one-budget.md): The planning of a filter has one budget
+- [dropping-a-query-that-cannot-be-learnt](dropping-a-query-that-cannot-be-learnt.md): Dropping a query that cannot be learnt
+- [what-grows-with-input](what-grows-with-input.md): An audit of the caches and scratch space that 0.6.0 added
 - [memory-account](memory-account.md): One account for a node's heap
 - [memory-outside-the-account](memory-outside-the-account.md): Memory that the account saw too late, or not at all
 
@@ -119,6 +123,8 @@ Each file here records one design decision: the problem, what was tried and meas
 - [holding-watermarks](holding-watermarks.md): Holding watermarks
 - [stated-progress](stated-progress.md): Stated progress
 - [sick-machines](sick-machines.md): One sick machine: whom a stream waits for, and when the wait ends
+- [awaited-producers](awaited-producers.md): Whom a stream waits for, in 0.7.0
+- [divisible-steps](divisible-steps.md): A step on measured time is divisible
 - [weak-marks](weak-marks.md): Marks of two strengths
 - [lost-lines-after-a-hold](lost-lines-after-a-hold.md): `lost` lines long after a hold, in a test of partitions
 - [clock-steps](clock-steps.md): Clock steps
@@ -128,6 +134,7 @@ Each file here records one design decision: the problem, what was tried and meas
 - [sql-compiler](sql-compiler.md): Compiling SQL: a small ANTLR grammar, one statement at a time
 - [alarms](alarms.md): Alarms
 - [alarm-edges](alarm-edges.md): Alarms at the edges: gaps, empty windows, old readings and tables
+- [bounds-on-incomplete-windows](bounds-on-incomplete-windows.md): Bounds on an incomplete window
 - [quiet-alarms](quiet-alarms.md): Alarms that keep no key are not woken
 - [raised-counts](raised-counts.md): Alarms on RAISED
 - [queries-over-queries](queries-over-queries.md): Queries over queries
@@ -152,6 +159,7 @@ Each file here records one design decision: the problem, what was tried and meas
 - [witnesses](witnesses.md): Clients as witnesses of a rollback
 - [witness-in-place](witness-in-place.md): Lengthening the witness in place
 - [backup](backup.md): Online backup, restore and standby
+- [what-an-archive-keeps](what-an-archive-keeps.md): What an archive keeps from before a deletion
 - [upgrades](upgrades.md): Upgrades: handing over, resting, and folders that must open
 - [named-rules](named-rules.md): Editions' rules have names
 - [one-level](one-level.md): One level
@@ -165,6 +173,7 @@ Each file here records one design decision: the problem, what was tried and meas
 - [console-notices](console-notices.md): Notices in the console
 - [sinks](sinks.md): Sinks
 - [sinks-of-many-alarms](sinks-of-many-alarms.md): One sink for many alarms, and labels
+- [episodes](episodes.md): Episodes: each outage is an alert of its own
 - [connectors](connectors.md): Connectors: positions and fingerprints, and not producer numbers
 - [kafka-order-and-losses](kafka-order-and-losses.md): Kafka: merge the partitions by stamp, and stop on every loss
 - [kafka-notices](kafka-notices.md): `kafka out`: notices go to the topic of losses, once
@@ -187,6 +196,7 @@ Each file here records one design decision: the problem, what was tried and meas
 - [mixes](mixes.md): Mixes are data, and the reference knows where each query can match
 - [promise-checker](promise-checker.md): A second, black-box checker
 - [checking-counted-or-told](checking-counted-or-told.md): Checking that each row counts or is told
+- [judge-of-marks](judge-of-marks.md): One judge of marks and notices
 - [doubt-property](doubt-property.md): Testing that whatever differs is told
 - [stricter-checks](stricter-checks.md): Checks that had been loosened, and data from real processes
 - [restored-simulator-checks](restored-simulator-checks.md): Restoring the simulator's loosened checks

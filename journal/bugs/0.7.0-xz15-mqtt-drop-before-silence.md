@@ -6,6 +6,6 @@
 
 **Cause.** A full queue drops the newest messages, and only a later message's packet id shows a drop.
 
-**A fix that was not tried.** Once a backlog has drained, have the broker number one more message, by subscribing to its retained version at QoS 1, as is already done on connecting in MQTT 3.1.1. Keep the doubt until that id has come in turn. If the topic may not be read, tell of a possible loss.
+**What is left.** [XG1's fix](0.7.0-xg1-mqtt-drop-before-a-silence.md) has the broker number one more message once a backlog has drained, which mends those two cases. A queue that fills at under 100 messages does not look like a backlog, and a broker that forbids `$SYS` cannot be asked.
 
 **Test.** `DeliveryTest.aDropIsToldThoughNoLaterMessageComes`, which is expected to fail. Its model broker will need that subscription.

@@ -16,6 +16,7 @@ Each file records what was run on one build, and what it showed. The oldest come
 - [figures-0.6.0](figures-0.6.0.md): The runs behind release 0.6.0's figures
 - [rival-routers](rival-routers.md): The rival routers
 - [cost-of-the-fixes-0.6.0](cost-of-the-fixes-0.6.0.md): The storm with and without the fixes of 0.6.0
+- [cost-of-the-fixes-0.7.0](cost-of-the-fixes-0.7.0.md): The storm on measured time, with and without the first fixes of 0.7.0
 
 ## Promise checks
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.records.Name;
+import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.world.DiskArchive;
@@ -34,8 +35,12 @@ final class OldCountersTest {
         for (int step = 0; step < 4 * levels.length; step++) {
             String row = "{\"meter_id\":900,\"ts\":%d,\"kw\":%d}"
                     .formatted(from + step * day / 4 + 1, levels[step / 4] + step % 4);
-            site.await(site.as(Site.ADMIN, 0)
-                    .ingest("history", RecordFormat.NDJSON, Bytes.of(row.getBytes(StandardCharsets.UTF_8)), null));
+            site.await(site.as(Site.ADMIN)
+                    .ingest(
+                            "history",
+                            RecordFormat.NDJSON,
+                            Bytes.of(row.getBytes(StandardCharsets.UTF_8)),
+                            new ProducerNumber("logger", step)));
         }
         world.runFor(10_000);
 
