@@ -9,4 +9,4 @@ And with over 100 alarms, a raise shows as shelved for up to 30 s if its key was
 
 **Design.** Leave out every alarm that reads a backfill, through any number of layers. Only a node knows those, so `SHOW ALARMS` should say it. Forget an alarm's shelves when it ends, and take a raise as not shelved until a reading says otherwise. Nothing has been tried.
 
-**Tests.** Two marked cases of `readings.test.js`. They give the page's classes replies that were written by hand, so the fix also needs a test on a real backfill. A shelf that was ended while its key was clear has no test.
+**Tests.** Two marked cases of `readings.test.js`. They give the page's classes made-up replies, so the fix also needs a test on a real backfill. A shelf that was ended while its key was clear has no test.

@@ -1,19 +1,14 @@
 # Changed tests of 0.7.0
 
-This is an independent reading by a model, which wrote none of these changes. It covers every test and check of release 0.6.0 (c33afcb2) that lost or changed lines, through 52fcfa53. It ran only the checks that it tightened itself.
+This is an independent reading by a model, which wrote none of these changes. It covers every test and check of release 0.6.0 (c33afcb2) that lost or changed lines, through fe07b5ed. It ran only the checks that it tightened itself.
 
 ## Looser
 
 | Check | Change | What would be as strict |
 |---|---|---|
-| `LargeHistoryTest`, `SlowStartTest` | They run only at level 9. `DivisibleStepTest` has level 10, but lacks their alarm on windows, their few meters with thousands of windows, and their leader that pauses in mid-load | Run the cases that stop no query at both levels |
-| `HeldStateTest.norAtLevelNine...` | It asked that the hold was still on when it looked. That failed, and it now asks that the hold outlasted the landing. It also runs only at level 9, since only refusals kept out keys that can never fit | Find what cuts the hold sooner than 0.6.0 did, and put the line back |
-| `LargeHistoryIngestTest` | Its part is now taken whole, so nothing tests how `ingest` halves a refused one | A unit test of `Pieces` |
-| `LandedDelaysTest` | It was deleted with the sparing of windows ([Z2](../bugs/0.7.0-z2-window-spared-with-rows-missing.md)). Its successor has one stall of 3 s, where it had pauses of 600 ms and a kill. It also asserted that all other windows are unmarked and exact | Restore it, and expect a mark on just the windows that overlap a delay |
-| The simulator's `ToldOfStalls` | It allows `delayed` notices for alarms, alerts and joins, and demands none of them. `DelaysToldTest` has single cases | Demand them, as it does for windows |
-| `SinksTest.aRaiseIsTriedAgain...` | It passes over each post that has a `delayed` notice, whatever else is in it | Pick the posts that have the raise, and require that all others are such notices |
+| `OldCountersTest` | Its workload was changed after it failed. Its one producer had no id, and its replay just after a restart now counts as shared, so every window was marked. The assertions are the same, but 0.6.0 gave that producer no such marks | Run it with and without an id. Keep the second as a known bug until a lone producer's replay is unmarked again |
+| The simulator's `ToldOfStalls` | It allows `delayed` notices for alarms, alerts and joins, and demands none of them. After a seed failed, it also allowed a join's notice for an alarm with `EXPECTING`, which does read a table. `DelaysToldTest` has single cases | Demand them, as it does for windows |
 | `LateFinalizeTest`, `OutdatedQueriesTest` | Three checks went that statements wait for level 9. No cluster of this release is below that level, but the refusals are still in the product | Delete those refusals |
-| `Ward`, which is new in this release | All its tests but one lost the comparison of voters' snapshots, to save time | Leave it out only in the runs of minutes |
 
 ## Looser, and since tightened
 
@@ -21,12 +16,21 @@ This is an independent reading by a model, which wrote none of these changes. It
 |---|---|---|
 | The promise checker's `only_gaps_mark_windows` | It allowed a mark on a sum's change in a partial window at any level, and required it at none | The history has the cluster's level. The mark is a violation below level 10, and `presumed_verdicts_are_marked` requires it from there. Each has a forgery, and a run of 10 s on three real nodes met the case |
 | `SinksOnAClusterTest.alert` | It allowed any labels after `meter_id` | `millrace_episode` must be the next |
+| `LargeHistoryTest`, `SlowStartTest` | They ran only at level 9 | They run at both levels, and the first allows no refusal at level 10 |
+| `HeldStateTest.norAtLevelNine...` | Its check that a hold was on was eased after it failed | The old line is back, ahead of the call for the status |
+| `LargeHistoryIngestTest` | Its part is taken whole, so nothing tested how `ingest` halves a refused one | `PiecesTest` does, though not on a real node |
+| `LandedDelaysTest` | It was deleted with the sparing of windows ([Z2](../bugs/0.7.0-z2-window-spared-with-rows-missing.md)) | It is back, and wants a mark on just the windows that meet a delay |
+| `SinksTest.aRaiseIsTriedAgain...` | It passed over each post that had a `delayed` notice | It picks the posts that have the raise, and all others must be such notices |
+| `Ward`, which is new in this release | Most of its tests lost the check of voters that start from snapshots | Only runs of minutes leave it out |
 
 ## Changed with the product's rule
 
 | Check | The rule | What it demands now |
 |---|---|---|
 | `WindowAlarmTest`, the simulator's `SerialAlarm` | A verdict that rests on a sum's sign is marked, and a sum of 0 may take either sign ([V1](../bugs/0.7.0-v1-verdicts-on-incomplete-windows.md)) | Just those marks. `SerialAlarm` was changed after two seeds failed, by the model that changed the product, but is still an exact reference |
+| The simulator's `QuietWhenHealthy` | The same | No mark but on a change whose countdown began in a partial window, which `SerialAlarm` demands |
+| `HeldStateTest.norAtLevelNine...` | From level 10 [no rows are refused for a step](../divisible-steps.md) | The same, at level 9 alone. Only refusals kept out its keys, which can never fit |
+| Python's `test_a_late_notice_before_any_window_is_saved` | A cursor of 0 is a place ([U3](../bugs/0.7.0-u3-python-unsaved-rows-look-saved.md)) | That one is saved, and one with no place is not |
 | `AbsentNodesTest`, three cases | A sender with no pace lapses ([Z8](../bugs/0.7.0-z8-finished-sender-blinds-an-alarm.md)) | The same, of a sender that keeps a pace. `ExpectedSendersTest` has the one that does not |
 | `ClockStepTest` | A step forward is a stall, since [a suspend looks the same](../bugs/0.7.0-suspend-piles-up-unmarked.md) | Two to four marks within 4 s of that step, none for the other steps, and the same values |
 | `StallNoticesTest` | [Alerts hear of a long stall](../bugs/0.7.0-refusals-blind-alerts.md) | An exact list, with two more names |
@@ -50,6 +54,11 @@ This is an independent reading by a model, which wrote none of these changes. It
 | `OutdatedQueriesTest` | Its older alarms come from a kept folder, and it opens 0.6.0's too |
 | `GapVerdictFuzzTest`, `TableTest`, `RecordFileTest`, `InitTest`, `RepeatedPointsTest`, `SinkSqlTest`, `BackupCommandTest`, Python's values that cannot be sent | They gain cases, and their helpers or calls changed |
 | `CheckReviewTest`, `DataClockTest`, `NotOurDelay`, `AlarmRig`, `TestStream`, `Alertmanager`, `AlertmanagerModel` | A signature, a field or an option changed, and no assertion |
+| `Webhooks`, `RestoredSinksTest`, `BrokerWitnessTest`, the client's `FakeNode` | The same |
+| `KnownIssuesTest` | It also reads ids of two letters |
+
+Three tests that are new in this release had their workloads changed. `DelaysToldTest.aStartingNodeMarksOnly...` has a slower disk, since its requests waited only 431 ms, which is no stall. `DivisibleStepTest`'s lagging source has more rows, since the first number now fits.
+`ChangedOwnersTest` follows the removal of the vouching. None of them asks less of what the product still does.
 
 ## Caveats that were added to the manual
 
@@ -57,14 +66,3 @@ Most name a bug that has a marked test and a row in the known issues. These two 
 
 - The manual had gained a caveat about a restore that the [fix of L51](../bugs/0.7.0-l51-voters-vouch-for-a-folder.md) let pass untold. That fix has been taken out, with its caveat.
 - [Sinks](../../docs/sinks.md#each-raise-pages) says that a key's later outage may page nobody if the receiver refuses to list its alerts. So Q1 is still open there.
-
-## Changed after this reading
-
-These have had no independent reading.
-
-| Check | Change |
-|---|---|
-| The simulator's `ToldOfStalls` | It allows a join's notice for an alarm that expects a table's keys |
-| The simulator's `QuietWhenHealthy` | It allows a mark on an alarm's change whose countdown began in a partial window. `SerialAlarm` demands just those marks |
-| `OldCountersTest` | Its producer has an id. With none, its replay just after a restart now counts as shared, and all its windows were marked |
-| Python's `test_a_late_notice_before_any_window_is_saved` | A cursor of 0 must now be saved |
