@@ -66,3 +66,15 @@ Most name a bug that has a marked test and a row in the known issues. These two 
 
 - The manual had gained a caveat about a restore that the [fix of L51](../bugs/0.7.0-l51-voters-vouch-for-a-folder.md) let pass untold. That fix has been taken out, with its caveat.
 - [Sinks](../../docs/sinks.md#each-raise-pages) says that a key's later outage may page nobody if the receiver refuses to list its alerts. So Q1 is still open there.
+
+## Changed after this reading
+
+These have had no independent reading.
+
+| Check | Change |
+|---|---|
+| The simulator's `ToldOfStalls` | It allows a join's notice for an alarm that expects a table's keys |
+| The simulator's `QuietWhenHealthy` | It allows a mark on an alarm's change whose countdown began in a partial window. `SerialAlarm` demands just those marks |
+| `OldCountersTest` | Its producer has an id. With none, its replay just after a restart now counts as shared, and all its windows were marked |
+| Python's `test_a_late_notice_before_any_window_is_saved` | A cursor of 0 must now be saved |
+| `CommandsTest`, `WideSubscriptionTest`, and the 40,000 alarms of `SinksOnAClusterTest` | They pass over `delayed` notices, which alerts and alarms on records now get in a long stall |

@@ -75,7 +75,7 @@ class CommandsTest {
         assertFails(run("status", url, "--timeout=1"), Millrace.EXIT_UNAVAILABLE, "127.0.0.1");
         assertFails(run("cluster", "start", "--dir=" + dir, "--port=" + (port + 2)), 1, "--port " + port);
         cluster.start();
-        assertThat(succeed("tail", url, "big", "--from-start", "-n1"))
+        assertThat(withoutDelays(succeed("tail", url, "big", "--from-start", "-n1")))
                 .hasLineCount(2)
                 .contains("big  k=2  note=\"é\\nx\"", "k=3  note=null");
         raiseAnAlarm(url);
@@ -83,9 +83,14 @@ class CommandsTest {
                 .containsExactlyInAnyOrder("{\"k\":2,\"site\":\"north\"}", "{\"k\":4,\"site\":\"last\"}");
         assertFails(run("table", url, "s"), 1, "no table named s");
         succeed("sql", url, "DROP QUERY big");
-        assertThat(succeed("tail", url, "big", "--after=0", "--json"))
+        assertThat(withoutDelays(succeed("tail", url, "big", "--after=0", "--json")))
                 .hasLineCount(1)
                 .contains("{\"k\":3,\"note\":null}]}");
+    }
+
+    /** The readers of an alert are told of each long stall, such as a stop of the cluster. */
+    private static String withoutDelays(String lines) {
+        return lines.replaceAll("(?m)^.*(\\[short]  rows were held up|\"short\":\\{\"cause\":\"delayed\").*\n", "");
     }
 
     /** By a file, by SQL and by the Java client. */

@@ -36,6 +36,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Sinks on real nodes, to a webhook and to a real Alertmanager. */
 @Timeout(400)
 class SinksOnAClusterTest {
+    /** It comes if the kill of a leader holds rows up for long. */
+    private static final String NOTICE_OF_THE_STALL =
+            "{\"alarm\":\"over_%\",\"alertname\":\"MillraceNotice\",\"cause\":\"delayed\",\"millrace_episode\":T}";
+
     private static final String ALARM =
             "CREATE STREAM readings (meter_id BIGINT, voltage DOUBLE); CREATE ALARM outage ON readings PER meter_id RAISE WHEN voltage < 20;";
     private static final String FEED =
@@ -145,6 +149,7 @@ class SinksOnAClusterTest {
                             .matcher(alertmanager.firing())
                             .results()
                             .map(found -> found.group(1).replaceFirst("(\"millrace_episode\":)\"[^\"]+\"", "$1T")))
+                    .filteredOn(labels -> !labels.equals(NOTICE_OF_THE_STALL))
                     .containsExactlyInAnyOrderElementsOf(IntStream.range(0, 300)
                             .mapToObj(n ->
                                     "{\"alertname\":\"over_%1$d\",\"meter_id\":\"%1$d\",\"millrace_episode\":T,\"severity\":\"page\",\"team\":\"t%2$d\"}"

@@ -51,7 +51,8 @@ class WideSubscriptionTest {
                     .mapToObj(k -> "{\"name\":\"q" + k + "\",\"after\":0}")
                     .collect(Collectors.joining(",", "{\"queries\":[", "]}"));
             try (Stream<String> lines = post("/v1/subscribe", cursors).body()) {
-                assertThat(lines.filter(line -> !line.contains("\"progress\"")).findFirst())
+                // So many statements can stall one core for long enough that alerts are told.
+                assertThat(lines.filter(line -> !line.contains("\"progress\"") && !line.contains("\"cause\":\"delayed\"")).findFirst())
                         .hasValueSatisfying(line -> assertThat(line).contains("\"q7\""));
             }
         } finally {
