@@ -7,12 +7,10 @@
 | Order | Bugs |
 |---|---|
 | First | XV2, XV4 and XV5: alarms that never clear, or that raise against a lifted limit |
-| Then | JD2, JD3, XZ11, XZ13, XZ14, XZ15, XJ8, XV6, XQ4 to XQ7, XU6 and N3 |
-| Last | XV7, XQ8, W61, W65 and W97 |
+| Then | JD2, JD3, XZ11, XZ13, XZ14, XZ15, XJ8, XV6, XQ1, XQ4 to XQ7, XU6 and N3 |
+| Last | XV7, XQ8, XZ16, W61, W65 and W97 |
 
-- Q1 is still open behind a receiver that refuses to list its alerts.
 - An alarm over a query that takes `SUM(kw)` and `MAX(rating)` by a table's name is probably still held back in its first window. That was not run.
-- A lone producer with no id that replays through several nodes gets needless marks after a restart, which 0.6.0 did not give. `OldCountersTest` showed it, and was given an id.
 - Two sinks of one alarm doubled its alert once, when a shelf ended.
 - At 19a44665, `MeasuredPatternsTest.underFaults[6]` gave a pattern `late` notices with too low counts, such as 13 for 33. That seed passes on later commits, which may only take another course.
 - Seeds 690002, 690006, 690015, 690021, 690105, 690106 and 690204 of the promise checker are unexplained.

@@ -75,6 +75,6 @@ These have had no independent reading.
 |---|---|
 | The simulator's `ToldOfStalls` | It allows a join's notice for an alarm that expects a table's keys |
 | The simulator's `QuietWhenHealthy` | It allows a mark on an alarm's change whose countdown began in a partial window. `SerialAlarm` demands just those marks |
-| `OldCountersTest` | Its producer has an id. With none, its replay just after a restart now counts as shared, and all its windows were marked |
+| `OldCountersTest` | Its producer has an id. With none, its replay just after a restart now counts as shared, and all its windows are marked. The old workload now runs too, marked as XZ16 |
 | Python's `test_a_late_notice_before_any_window_is_saved` | A cursor of 0 must now be saved |
 | `CommandsTest`, `WideSubscriptionTest`, and the 40,000 alarms of `SinksOnAClusterTest` | They pass over `delayed` notices, which alerts and alarms on records now get in a long stall |

@@ -52,7 +52,9 @@ class WideSubscriptionTest {
                     .collect(Collectors.joining(",", "{\"queries\":[", "]}"));
             try (Stream<String> lines = post("/v1/subscribe", cursors).body()) {
                 // So many statements can stall one core for long enough that alerts are told.
-                assertThat(lines.filter(line -> !line.contains("\"progress\"") && !line.contains("\"cause\":\"delayed\"")).findFirst())
+                assertThat(lines.filter(line ->
+                                        !line.contains("\"progress\"") && !line.contains("\"cause\":\"delayed\""))
+                                .findFirst())
                         .hasValueSatisfying(line -> assertThat(line).contains("\"q7\""));
             }
         } finally {

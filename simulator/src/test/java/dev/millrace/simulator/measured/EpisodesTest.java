@@ -7,6 +7,7 @@ import dev.millrace.records.Name;
 import dev.millrace.simulator.fleet.Shape;
 import dev.millrace.simulator.fleet.Webhooks;
 import dev.millrace.simulator.fleet.Webhooks.Answer;
+import dev.millrace.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -121,6 +122,20 @@ class EpisodesTest {
         run(70);
         assertThat(manager.countFiring(desk.now())).isEqualTo(1);
         assertThat(pagesOf("m", "1")).isEqualTo(1);
+    }
+
+    @KnownBug(value = "XQ1", shows = "the pages of two outages")
+    @Test
+    void eachOutagePagesThoughTheReceiverRefusesToListItsAlerts() {
+        desk.fleet.webhooks().answerListsWith(403);
+        replace("node");
+        for (int outage = 0; outage < 2; outage++) {
+            send(7, 0);
+            run(3);
+            send(7, 230);
+            run(2 * SECONDS_TO_RESOLVE);
+        }
+        assertThat(pagesOf("m", "7")).as("the pages of two outages").isEqualTo(2);
     }
 
     @Test

@@ -10,16 +10,29 @@ import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.world.DiskArchive;
 import dev.millrace.simulator.world.World;
+import dev.millrace.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 final class OldCountersTest {
     @Test
     void anIncreaseFromBeforeCheckedStepsMarksADipAJumpAndAReset() throws IOException {
+        checkMarks(step -> new ProducerNumber("logger", step));
+    }
+
+    @KnownBug(value = "XZ16", shows = "[true, true, true, true, true, true, true]")
+    @Test
+    void andNoOtherWindowIfItsProducerHasNoId() throws IOException {
+        checkMarks(step -> null);
+    }
+
+    private static void checkMarks(IntFunction<@Nullable ProducerNumber> numbers) throws IOException {
         World world = new World(2);
         DiskArchive.read(Path.of("src/test/resources/kept/0.3.0/disks.zip"), world);
         Site site = new Site(world, Story.STOP_SECOND + 2);
@@ -40,7 +53,7 @@ final class OldCountersTest {
                             "history",
                             RecordFormat.NDJSON,
                             Bytes.of(row.getBytes(StandardCharsets.UTF_8)),
-                            new ProducerNumber("logger", step)));
+                            numbers.apply(step)));
         }
         world.runFor(10_000);
 
