@@ -33,7 +33,7 @@
 - No full promise check has run on this release, and nothing has run on many machines.
 - A roll from 0.6.0 and back held on real nodes in the middle of this work, but not since the last changes to marks.
 - The cost of a killed or frozen node to the storm has not been measured since the proofs of progress. Nor has the storm on arrival time at 20 million records a second.
-- Nobody has tried to break the fixes of Z5, Z6 and Z8 to Z12, of J12, U2, U5 and U7 to U10, or of F7 to F9. The scripts of J12, U7, U8 and Q5 have not been run since their fixes.
+- Nobody has tried to break the fixes of Z5, Z6 and Z8 to Z12, of J12, U2, U5 and U7 to U10, or of F7 to F9.
 - Most tests of the fixes to tables and to memory were written with the fix. Only their outside scripts were seen to fail before it.
 
 ## Code to delete

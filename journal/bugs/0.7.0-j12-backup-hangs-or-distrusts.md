@@ -9,6 +9,8 @@
 
 A folder on a frozen mount would hang in the same way, so a single backup, a check and a restore give its calls 2 minutes. A standby does not: it would begin again, and the write that it had given up could then land over a later manifest. Its lag grows meanwhile, and `status` names it.
 
+The outside script then still had no end after 3 minutes. An upload that waited for a place began after the others had failed, and took its own four tries. It is now not begun.
+
 Closing a TLS socket waits for a write that is under way. So the close is left to a thread of its own too.
 
 **What is left.** `status` does not name a certificate that has expired. The metric of its expiry is right.

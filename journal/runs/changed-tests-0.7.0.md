@@ -30,6 +30,7 @@ This is an independent reading by a model, which wrote none of these changes. It
 | `WindowAlarmTest`, the simulator's `SerialAlarm` | A verdict that rests on a sum's sign is marked, and a sum of 0 may take either sign ([V1](../bugs/0.7.0-v1-verdicts-on-incomplete-windows.md)) | Just those marks. `SerialAlarm` was changed after two seeds failed, by the model that changed the product, but is still an exact reference |
 | The simulator's `QuietWhenHealthy` | The same | No mark but on a change whose countdown began in a partial window, which `SerialAlarm` demands |
 | `HeldStateTest.norAtLevelNine...` | From level 10 [no rows are refused for a step](../divisible-steps.md) | The same, at level 9 alone. Only refusals kept out its keys, which can never fit |
+| Python's `test_a_try_that_is_still_sending_is_not_given_up` | It counts the tries before the producer closes, since closing sends a request |
 | Python's `test_a_late_notice_before_any_window_is_saved` | A cursor of 0 is a place ([U3](../bugs/0.7.0-u3-python-unsaved-rows-look-saved.md)) | That one is saved, and one with no place is not |
 | `AbsentNodesTest`, three cases | A sender with no pace lapses ([Z8](../bugs/0.7.0-z8-finished-sender-blinds-an-alarm.md)) | The same, of a sender that keeps a pace. `ExpectedSendersTest` has the one that does not |
 | `ClockStepTest` | A step forward is a stall, since [a suspend looks the same](../bugs/0.7.0-suspend-piles-up-unmarked.md) | Two to four marks within 4 s of that step, none for the other steps, and the same values |
@@ -76,5 +77,6 @@ These have had no independent reading.
 | The simulator's `ToldOfStalls` | It allows a join's notice for an alarm that expects a table's keys |
 | The simulator's `QuietWhenHealthy` | It allows a mark on an alarm's change whose countdown began in a partial window. `SerialAlarm` demands just those marks |
 | `OldCountersTest` | Its producer has an id. With none, its replay just after a restart now counts as shared, and all its windows are marked. The old workload now runs too, marked as XZ16 |
+| Python's `test_a_try_that_is_still_sending_is_not_given_up` | It counts the tries before the producer closes, since closing sends a request |
 | Python's `test_a_late_notice_before_any_window_is_saved` | A cursor of 0 must now be saved |
 | `CommandsTest`, `WideSubscriptionTest`, and the 40,000 alarms of `SinksOnAClusterTest` | They pass over `delayed` notices, which alerts and alarms on records now get in a long stall |

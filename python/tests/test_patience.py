@@ -69,8 +69,8 @@ def test_a_try_that_is_still_sending_is_not_given_up(node: Node) -> None:
     node.serve = serve
     with node.connect().producer("s") as producer:
         producer.append(text="x" * (2 << 20))
-
-    assert (producer.accepted, node.tries) == (1, 1)
+        producer.flush()
+        assert (producer.accepted, node.tries) == (1, 1)
 
 
 @pytest.mark.parametrize("is_frozen", [False, True])

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Does a few jobs at a time, each of which mostly waits for a disk or a server. After one has failed, every call but {@link #close} fails. */
 final class Workers implements AutoCloseable {
-    private static final int AT_ONCE = 8;
+    static final int AT_ONCE = 8;
 
     private final Semaphore places = new Semaphore(AT_ONCE);
     private final ExecutorService threads =
@@ -20,6 +20,10 @@ final class Workers implements AutoCloseable {
     void begin(Runnable job) {
         throwIfFailed();
         places.acquireUninterruptibly();
+        if (failure.get() != null) {
+            places.release();
+            throwIfFailed();
+        }
         threads.execute(() -> {
             try {
                 job.run();

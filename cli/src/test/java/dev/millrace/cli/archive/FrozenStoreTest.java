@@ -14,6 +14,7 @@ import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -32,6 +33,26 @@ final class FrozenStoreTest {
                     .isInstanceOf(IOException.class)
                     .hasMessageContaining("nothing has moved");
         }
+    }
+
+    @Test
+    void anUploadThatWaitedForAFailingOneIsNotBegun() {
+        AtomicInteger begun = new AtomicInteger();
+        Thread backup = Thread.currentThread();
+        Runnable failsOnceAnotherWaits = () -> {
+            begun.incrementAndGet();
+            while (begun.get() < Workers.AT_ONCE || backup.getState() != Thread.State.WAITING) {
+                Thread.yield();
+            }
+            throw new IllegalStateException("does not answer");
+        };
+        try (Workers workers = new Workers()) {
+            for (int job = 0; job < Workers.AT_ONCE; job++) {
+                workers.begin(failsOnceAnotherWaits);
+            }
+            assertThatThrownBy(() -> workers.begin(begun::incrementAndGet)).hasMessage("does not answer");
+        }
+        assertThat(begun).hasValue(Workers.AT_ONCE);
     }
 
     /** A pipe with no writer stands for a mount that has frozen. */
