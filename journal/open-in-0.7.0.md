@@ -31,7 +31,7 @@
 - [The judge](judge-of-marks.md) has not had its 500 simulated seeds and five real ones. It knows no layers, joins or timers, and has replaced no older check. Its real runs had needless marks, which are untraced.
 - [Some checks are looser](runs/changed-tests-0.7.0.md#looser) than in 0.6.0, and those that 0.6.0 loosened have not been put back.
 - No full promise check has run on this release, and nothing has run on many machines.
-- A roll from 0.6.0 and back held on real nodes in the middle of this work, but not since the last changes to marks.
+- The last roll from 0.6.0, back and forward, had only 20,000 records a second and 1,000 queries. It kept every check, with a worst p99 of 281 ms. One at the usual 2 million, beside the whole test suite, had results 43 s late and ended when a node did not give its level.
 - The cost of a killed or frozen node to the storm has not been measured since the proofs of progress. Nor has the storm on arrival time at 20 million records a second.
 - Nobody has tried to break the fixes of Z5, Z6 and Z8 to Z12, of J12, U2, U5 and U7 to U10, or of F7 to F9.
 - Most tests of the fixes to tables and to memory were written with the fix. Only their outside scripts were seen to fail before it.

@@ -15,6 +15,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -42,7 +43,7 @@ final class FrozenStoreTest {
         Runnable failsOnceAnotherWaits = () -> {
             begun.incrementAndGet();
             while (begun.get() < Workers.AT_ONCE || backup.getState() != Thread.State.WAITING) {
-                Thread.yield();
+                LockSupport.parkNanos(1_000_000);
             }
             throw new IllegalStateException("does not answer");
         };
