@@ -18,7 +18,7 @@
 ## Stops and delay
 
 - XY1, Y2 and the storm's targets: queries on measured time fall behind. [The divisible step](divisible-steps.md#what-is-left) lists what it leaves, and it makes a fast load of history shed into forks sooner.
-- XY4, XY8, XF10, XL1, XM3, XU5 and XU9.
+- XY4, XY8, XF10, XF11, XL1, XM3, XU5 and XU9.
 - Y7, the changes of lead on 1,008 nodes, has no test. Nor has the long stall of every rolling upgrade, or the marks of a rack's partition.
 - L51, whose [one attempt](bugs/0.7.0-l51-voters-vouch-for-a-folder.md) was unsafe. B9, H13 and N21 were not begun.
 - A live query in a fork that is fatal to learn must be [dropped](dropping-a-query-that-cannot-be-learnt.md) before its stream's next record.

@@ -76,6 +76,10 @@ These have had no independent reading.
 |---|---|
 | The simulator's `ToldOfStalls` | It allows a join's notice for an alarm that expects a table's keys |
 | The simulator's `QuietWhenHealthy` | It allows a mark on an alarm's change whose countdown began in a partial window. `SerialAlarm` demands just those marks |
+| The same | It allows the `lost` line of an alarm over a partial window of its input, which `Stacked` and the manual already did. Seed 20 met one once restarts had shifted its course |
+| The promise checker's `other_notices_have_a_cause` | A table's notice to a join on measured time may begin earlier by the query's lag, since it is in stamps. It has no forgery yet |
+| `BoundedStepsTest.aDroppedQueryWhoseReplayKeeps...` | Its fourth and fifth starts last 10 s longer, since they now begin with a wait |
+| `SinksRoomTest.anAlarmIsRefusedBy...` | It has failed at its last step but one since d68fe1e3, and is marked as XF11 |
 | `OldCountersTest` | Its producer has an id. With none, its replay just after a restart now counts as shared, and all its windows are marked. The old workload now runs too, marked as XZ16 |
 | Python's `test_a_try_that_is_still_sending_is_not_given_up` | It counts the tries before the producer closes, since closing sends a request |
 | Python's `test_a_late_notice_before_any_window_is_saved` | A cursor of 0 must now be saved |

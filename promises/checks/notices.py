@@ -8,6 +8,7 @@ from functools import cache
 from .. import layers, serial
 from ..queries import QUERIES
 from ..serial import end_after
+from ..workload import table_of
 from .evidence import describe, exactly, unless
 from .results import cursors_of
 from .stories import layer_of, rows_of, watermark_at
@@ -161,7 +162,7 @@ def other_notices_have_a_cause(evidence):
     stalled = cache(lambda start, end: each_may_have_stalled(evidence, start, end, 1000, 1000))
     for line in evidence.lines:
         if "short" in line and not _is("late", line) and not _is("lost", line):
-            kept = _is("delayed", line) and stalled(line["short"]["from"], line["short"]["to"])
+            kept = _is("delayed", line) and stalled(_delayed_from(evidence, line), line["short"]["to"])
             yield unless(kept, lambda: f"{line} has no cause")
     for subscription in evidence.subscriptions:
         for _, line in evidence.lines_of(subscription):
@@ -175,6 +176,17 @@ def other_notices_have_a_cause(evidence):
     for story in evidence.events["story"]:
         for line in (line for reading in story.readings for line in reading if _is("lost", line)):
             yield f"{story.prefix}: {line} has no cause"
+
+
+def _delayed_from(evidence, line):
+    """A table's notice to a join on measured time is in stamps. So it begins at the watermark, which trailed the delay by the lag."""
+    lags = [
+        life.lag
+        for name in line.get("queries", evidence.lives)
+        for life in evidence.lives[name]
+        if line.get("stream") == table_of(life.stream) and life.template in QUERIES and QUERIES[life.template].join
+    ]
+    return min(line["short"]["from"] + max(lags, default=0), line["short"]["to"] - 1)
 
 
 def _may_pass_over(evidence, subscription, name):

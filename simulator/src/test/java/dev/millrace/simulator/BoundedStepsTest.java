@@ -89,7 +89,8 @@ class BoundedStepsTest {
         scene.machine(0).setBackgroundWaitMicros(60_000_000);
         for (int crash = 0; crash < 2; crash++) {
             restartAll(scene);
-            scene.world.runFor(4000);
+            // After three failed starts, a node first waits 10 s for a DROP.
+            scene.world.runFor(10_000 + 4000);
         }
         scene.machine(0).setBackgroundWaitMicros(0);
         restartAll(scene);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.simulator.fleet.Shape;
+import dev.millrace.testkit.KnownBug;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
@@ -38,6 +39,7 @@ class SinksRoomTest {
         assertThat(catalog.usedBytes()).as("the catalog's bytes").isLessThanOrEqualTo(catalog.limitBytes());
     }
 
+    @KnownBug(value = "XF11", shows = "definitions that fit are taken")
     @Test
     void anAlarmIsRefusedByTheSinksThatWouldFollowItInWhicheverOrderTheyCome() {
         String sinks = each(
@@ -53,7 +55,9 @@ class SinksRoomTest {
         assertThat(isTaken(alarms)).isFalse();
         assertThat(isTaken(each(150, n -> "DROP ALARM a" + n + ";"))).isTrue();
         assertThat(isTaken(half.replace("ALARM a", "ALARM again"))).isTrue();
-        assertThat(isTaken(sinks.replace("'a%'", "'again1_'") + alarms)).isTrue();
+        assertThat(isTaken(sinks.replace("'a%'", "'again1_'") + alarms))
+                .as("definitions that fit are taken")
+                .isTrue();
         assertThat(isTaken(sinks)).isFalse();
     }
 

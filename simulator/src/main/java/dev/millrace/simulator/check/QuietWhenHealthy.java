@@ -66,6 +66,10 @@ final class QuietWhenHealthy implements Promise {
                     .anyMatch(lengthMs -> window.start() - lengthMs - layer.sizeMs()
                             < window.query().completeFrom());
         }
+        if (layer.kind() == Layer.Kind.ALARM && line instanceof ResultLine.Lost lost) {
+            // It is what an alarm gives for an input's partial window whose verdict does not count.
+            return lost.to() <= lost.query().completeFrom();
+        }
         return WITH_STEPS.contains(layer.kind());
     }
 
