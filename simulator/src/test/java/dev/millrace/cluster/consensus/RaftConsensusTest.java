@@ -89,7 +89,7 @@ class RaftConsensusTest {
         startSettled(FIVE);
         for (String wanted : FIVE) {
             String before = leader();
-            world.machine(before).execute(() -> group.node(before).handOver(wanted::equals));
+            world.machine(before).execute(() -> group.node(before).handOver(wanted::equals, "a test asks"));
             world.runFor(1_000);
             assertThat(leader()).isEqualTo(wanted);
         }

@@ -38,8 +38,8 @@ public interface Consensus {
     /** On the leader: takes the next safe step toward these voters, if none is under way. Call it until they are. */
     void steerVoters(List<String> wanted);
 
-    /** On the leader: has another voter that suits take over at once. Returns false if none keeps up, or this node does not lead. */
-    boolean handOver(Predicate<String> suits);
+    /** On the leader: has another voter that suits take over at once. Returns false if none keeps up, or this node does not lead. It logs why. */
+    boolean handOver(Predicate<String> suits, String why);
 
     /** On a voter: saves a snapshot now, and not when one is next due. */
     void takeSnapshot();

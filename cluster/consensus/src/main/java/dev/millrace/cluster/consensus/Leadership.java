@@ -17,12 +17,16 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One term as leader. It edits the library's record of each follower, which has no way to feed a follower without
  * counting it, and assumes that a follower never loses an entry.
  */
 final class Leadership {
+    private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
+
     /** A match index that counts for nothing. With 0, the library would only probe the follower. */
     private static final long FED_BUT_UNCOUNTED = -1;
 
@@ -39,6 +43,7 @@ final class Leadership {
 
     private static final long HANDOVER_MS = 500;
     private static final int MAX_UNCOMMITTED = 500;
+    private static final String TOO_MANY_UNCOMMITTED = MAX_UNCOMMITTED + " entries are waiting to be committed";
 
     /** How far behind the commit index a follower may be, and still count as keeping up. */
     private static final int MAX_LAG = 50;
@@ -55,6 +60,7 @@ final class Leadership {
     private final Set<Seat> uncounted = new HashSet<>();
     private final Map<Seat, Long> admissionIndexes = new HashMap<>();
     private @Nullable Seat successor;
+    private String handoverCause = "";
     private long handoverEndsAtMs;
     private long doubtedThrough;
 
@@ -82,7 +88,7 @@ final class Leadership {
     /** Resigns rather than skip a command, so that what a term commits is always a prefix of what it proposed. */
     void propose(Bytes command) {
         if (lastIndex() - raft.commitIndex() >= MAX_UNCOMMITTED) {
-            resign();
+            resign(TOO_MANY_UNCOMMITTED);
         } else {
             append(new Operation.Command(command));
         }
@@ -91,7 +97,7 @@ final class Leadership {
     /** Replies that were waiting to be read prove nothing, so it takes a new entry's commit to be sure again. */
     void doubt() {
         if (lastIndex() - raft.commitIndex() >= MAX_UNCOMMITTED) {
-            resign();
+            resign(TOO_MANY_UNCOMMITTED);
         } else {
             append(new Operation.Admit(NOBODY));
             doubtedThrough = lastIndex();
@@ -119,17 +125,17 @@ final class Leadership {
         } else if (step instanceof Steering.Remove remove) {
             change(roster, remove.member(), MembershipChangeMode.REMOVE_MEMBER);
         } else if (step instanceof Steering.HandOver handOver) {
-            handOverTo(handOver.successor());
+            handOverTo(handOver.successor(), "this node is to give up its vote");
         }
     }
 
     /** To the voter with the longest log among those that suit, if any keeps up. */
-    void handOver(Predicate<String> suits) {
+    void handOver(Predicate<String> suits, String why) {
         RaftModels.roster(raft.effectiveGroupMembers()).voters().stream()
                 .filter(voter -> !voter.equals(raft.localEndpoint()) && suits.test(voter.address()) && keepsUp(voter))
                 .max(Comparator.comparingLong(
                         voter -> leader.getFollowerState(voter).matchIndex()))
-                .ifPresent(this::handOverTo);
+                .ifPresent(voter -> handOverTo(voter, why));
     }
 
     void onBeat() {
@@ -138,8 +144,10 @@ final class Leadership {
                         .filter(seat -> supports(seat) || isSyncing(seat))
                         .count()
                 >= roster.majority();
-        if (!supported || (successor != null && clock.nowMs() > handoverEndsAtMs)) {
-            resign();
+        if (!supported) {
+            resign("most voters have stopped answering");
+        } else if (successor != null && clock.nowMs() > handoverEndsAtMs) {
+            resign(handoverCause + ", though " + successor.address() + " was not ready in time");
         } else {
             node.broadcastAppendEntriesRequest();
         }
@@ -212,7 +220,8 @@ final class Leadership {
         }
     }
 
-    private void handOverTo(Seat voter) {
+    private void handOverTo(Seat voter, String why) {
+        handoverCause = why;
         successor = voter;
         handoverEndsAtMs = clock.nowMs() + HANDOVER_MS;
         handOverIfReady();
@@ -222,7 +231,7 @@ final class Leadership {
         if (successor != null && leader.getFollowerState(successor).matchIndex() == lastIndex()) {
             BaseLogEntry last = raft.log().lastLogOrSnapshotEntry();
             outbox.sendNow(successor, raft.term(), new RaftEnvelope.TakeOver(last.getIndex(), last.getTerm()));
-            resign();
+            resign(handoverCause);
         }
     }
 
@@ -273,7 +282,8 @@ final class Leadership {
     }
 
     /** Counts as having just heard a leader, so that this node does not stand again before the others can. */
-    private void resign() {
+    private void resign(String why) {
+        LOG.info("Giving up the lead in term {}, since {}", raft.term(), why);
         node.toFollower(raft.term());
         node.leaderHeartbeatReceived();
     }

@@ -14,7 +14,7 @@ public final class LeadershipTransfer {
 
     /** Call it on the loop. {@code mayStop} runs once, and at once on a node that has nothing to hand over. */
     public static void begin(Environment environment, Consensus consensus, Runnable mayStop) {
-        if (consensus.handOver(voter -> true)) {
+        if (consensus.handOver(voter -> true, "this node is stopping")) {
             awaitSuccessor(environment, consensus, environment.clock().steadyMs() + PATIENCE_MS, mayStop);
         } else {
             mayStop.run();

@@ -196,11 +196,11 @@ public final class RaftConsensus implements Consensus {
     }
 
     @Override
-    public boolean handOver(Predicate<String> suits) {
+    public boolean handOver(Predicate<String> suits, String why) {
         if (voter == null || !isLeader()) {
             return false;
         }
-        voter.whenLeading(leadership -> leadership.handOver(suits));
+        voter.whenLeading(leadership -> leadership.handOver(suits, why));
         return !isLeader();
     }
 

@@ -80,6 +80,7 @@ final class Voter {
     private final SnapshotFetcher fetcher;
     private @Nullable Leadership leadership;
     private @Nullable String announcedLeader;
+    private final Vacancy vacancy = new Vacancy();
     private @Nullable Members committed;
     private @Nullable Members latest;
     private long beats;
@@ -268,6 +269,7 @@ final class Voter {
             elections.onRival(from, wanted);
             node.handle(RaftModels.voteWanted(from, term, wanted));
         } else if (body instanceof RaftEnvelope.TakeOver takeOver) {
+            vacancy.onHandover(from.address());
             node.handle(RaftModels.takeOver(from, term, takeOver));
         } else if (body instanceof RaftEnvelope.Vote vote) {
             elections.onVote(envelope, vote);
@@ -284,6 +286,7 @@ final class Voter {
         String leader = leader();
         if (!Objects.equals(leader, announcedLeader)) {
             announcedLeader = leader;
+            vacancy.onLeader(leader);
             host.state().onLeaderChanged();
         }
     }
@@ -351,6 +354,7 @@ final class Voter {
             beatsWithLeaderOverdue = 0;
         } else if (beatsWithLeaderOverdue++ > 0 && host.environment().network().isRefusedBy(leader)) {
             clock.skip(LEADER_TIMEOUT_MS);
+            vacancy.onRefusal();
         } else if (clock.leaderSilenceMs() < 2 * LEADER_TIMEOUT_MS) {
             host.messenger().probe(leader, LEADER_TIMEOUT_MS, () -> {}, () -> {});
         }
@@ -425,7 +429,10 @@ final class Voter {
         applier.setElectors(electors);
         node.toLeader();
         leadership = new Leadership(node, clock, storage, outbox);
-        LOG.info("Leading the voters in term {}", raft().term());
+        LOG.info(
+                "Leading the voters in term {}, since {}",
+                raft().term(),
+                vacancy.cause(seat.address(), clock.leaderSilenceMs()));
     }
 
     /** The library takes none in an election. Then, or if it has nothing new to save, the next beat or scrub asks again. */

@@ -223,8 +223,12 @@ public final class Controllers implements Control {
     }
 
     @Override
-    public List<String> betterLeaders() {
+    public void reviewLead(Consensus raft) {
         List<String> quicker = lead.quickerThan(messenger.address());
-        return quicker.isEmpty() ? health.betterLeadersThan(messenger.address()) : quicker;
+        List<String> better = quicker.isEmpty() ? health.betterLeadersThan(messenger.address()) : quicker;
+        if (!better.isEmpty()) {
+            raft.handOver(
+                    better::contains, quicker.isEmpty() ? "this node is degraded" : "this node's host is losing time");
+        }
     }
 }

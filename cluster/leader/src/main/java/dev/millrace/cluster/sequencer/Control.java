@@ -33,6 +33,6 @@ public interface Control {
     /** Of each node that is up, as it last reported. */
     List<WindowsClaim> windowsClaims();
 
-    /** The voters that should lead in place of this one. Empty unless it is holding the ticks up. */
-    List<String> betterLeaders();
+    /** Has another voter take over, if this one is holding the ticks up. */
+    void reviewLead(Consensus raft);
 }

@@ -390,10 +390,7 @@ public final class Sequencer implements Root {
         unapplied.put(time, due.keySet());
         admissions.clear();
         raft.propose(Proposal.CODEC.encode(proposal));
-        List<String> better = control.betterLeaders();
-        if (!better.isEmpty()) {
-            raft.handOver(better::contains);
-        }
+        control.reviewLead(raft);
     }
 
     private void charge() {
