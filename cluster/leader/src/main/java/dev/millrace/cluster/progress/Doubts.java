@@ -66,11 +66,13 @@ final class Doubts {
     private final Clock clock;
     private final ClusterView view;
     private final Predicate<String> refusesConnections;
+    private final StallLog stallLog;
 
     /** By member id. */
     private final Map<Integer, Word> words = new TreeMap<>();
 
-    Doubts(Clock clock, ClusterView view, Predicate<String> refusesConnections) {
+    Doubts(Clock clock, ClusterView view, Predicate<String> refusesConnections, StallLog stallLog) {
+        this.stallLog = stallLog;
         this.clock = clock;
         this.view = view;
         this.refusesConnections = refusesConnections;
@@ -110,6 +112,7 @@ final class Doubts {
         for (int memberId : stalledAt(nowMs)) {
             words.remove(memberId);
             signs.add(view.member(memberId), Severity.STALLED);
+            stallLog.add(StallLog.Cause.SILENT, view.member(memberId).address());
         }
         // Such a member may only be finding its way to this leader. Its reports, or their absence, tell from
         // now on.

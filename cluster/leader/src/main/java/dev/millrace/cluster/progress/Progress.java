@@ -32,6 +32,7 @@ public final class Progress {
     private final Silences silences;
     private final Waits waits;
     private final Sickness sickness;
+    private final StallLog stallLog;
     private boolean isNewLeader;
 
     /** At the last proposal, how far this node's wall clock was ahead of its steady one, and the voters' clocks of the tick. */
@@ -46,11 +47,12 @@ public final class Progress {
     public Progress(Clock clock, Messenger messenger, ClusterView view, ProducerProgress producers) {
         this.clock = clock;
         this.view = view;
+        stallLog = new StallLog(view);
         sightings = new Sightings(view, producers);
         proofs = new Proofs(view, producers);
         serving = new Serving(view, producers, proofs, sightings);
-        doubts = new Doubts(clock, view, messenger::isRefusedBy);
-        silences = new Silences(clock, messenger, view, serving, doubts);
+        doubts = new Doubts(clock, view, messenger::isRefusedBy, stallLog);
+        silences = new Silences(clock, messenger, view, serving, doubts, stallLog);
         waits = new Waits(view, proofs, serving);
         sickness = new Sickness(view, producers, silences);
     }
@@ -85,6 +87,7 @@ public final class Progress {
             }
         }
         envelopes.forEach(waits::onSubmission);
+        envelopes.forEach(stallLog::onSubmission);
     }
 
     /** For each proposal. The previous tick's time is 0 if there was none. See {@link Decision.ClocksAhead}. */
@@ -94,6 +97,7 @@ public final class Progress {
         if (previousTime > 0) {
             long gapMs = time - previousTime;
             signs.addForAll(gapMs > STALLED_TICKS_MS ? Math.max(gapMs, Signs.STALL_MS) : gapMs);
+            stallLog.onTicksStopped(gapMs > STALLED_TICKS_MS ? gapMs : 0);
             if (isNewLeader) {
                 // Silences now count from zero, which only the most patient streams can afford.
                 signs.addForAll(Patience.MOST_MS);
@@ -108,6 +112,7 @@ public final class Progress {
         waits.review(time, signs, decide);
         sightings.review(time);
         proofs.review(time);
+        stallLog.review(time);
     }
 
     /**

@@ -52,6 +52,7 @@ final class Silences {
     private final ClusterView view;
     private final Serving serving;
     private final Doubts doubts;
+    private final StallLog stallLog;
 
     /** By member id, when it last reported to this leader. A start counts only once it has a view, and so can tell of its own delays. */
     private final Map<Integer, Long> reportedAtMs = new HashMap<>();
@@ -74,7 +75,8 @@ final class Silences {
     /** The earliest time since which a producer that has been getting past its silent member may be waiting for it, with no mark. */
     private long doubtedFrom = Long.MAX_VALUE;
 
-    Silences(Clock clock, Messenger messenger, ClusterView view, Serving serving, Doubts doubts) {
+    Silences(Clock clock, Messenger messenger, ClusterView view, Serving serving, Doubts doubts, StallLog stallLog) {
+        this.stallLog = stallLog;
         this.clock = clock;
         this.messenger = messenger;
         this.view = view;
@@ -206,6 +208,9 @@ final class Silences {
                 doubtedFrom = Math.min(doubtedFrom, at);
             }
             if (isNews || time - at <= Patience.MOST_MS + REPEAT_GAP_MS) {
+                if (Math.min(overdueMs, time - at) > Patience.MOST_MS) {
+                    stallLog.add(StallLog.Cause.SILENT, silent.address());
+                }
                 signs.addOverdue(silent, view.catalog().stream(streamId), Math.min(overdueMs, time - at));
             }
         });
@@ -309,6 +314,9 @@ final class Silences {
             Member member = view.member(address);
             if (!isNews(address, overdueMs, time)) {
                 return;
+            }
+            if (overdueMs > Patience.MOST_MS) {
+                stallLog.add(StallLog.Cause.OUT_OF_TOUCH, address);
             }
             if (member != null && knowsStreamsOf(member, rows)) {
                 signs.addOverdue(member, overdueMs);
