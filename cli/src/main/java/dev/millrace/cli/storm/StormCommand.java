@@ -130,8 +130,11 @@ final class StormCommand implements Callable<Integer> {
      * for each node, and limits each to that. Turn it on to compare routing rules. No gain was measured, and it has no
      * journal entry.
      */
-    @Option(names = "--core-each", description = "Hold each node to a core of its own, as most scenarios do.")
-    private boolean coreEach;
+    @Option(
+            names = "--core-each",
+            negatable = true,
+            description = "Hold each node to a core of its own, as most scenarios do.")
+    private @Nullable Boolean coreEach;
 
     @Option(names = "--driver-cpus", paramLabel = "LIST", description = "Cores for the driver (the others).")
     private @Nullable String driverCpus;
@@ -241,7 +244,7 @@ final class StormCommand implements Callable<Integer> {
 
     private Report run(Scenario scenario, Settings settings, Observer observer) {
         int nodeCount = requireNonNullElse(nodes, scenario.defaults().nodes());
-        boolean pinned = urls.isEmpty() && (coreEach || scenario.needsCoreEach());
+        boolean pinned = urls.isEmpty() && requireNonNullElse(coreEach, scenario.needsCoreEach());
         String wanted = pinned && cpus == null && driverCpus == null ? Cores.first(nodeCount) : cpus;
         String nodeCpus = Cores.divide(wanted, driverCpus, observer::say);
         try (Testbed testbed = new Testbed(dir, keep, observer)) {
