@@ -120,8 +120,10 @@ public final class StatusService {
                 && view.topology().active().stream()
                         .allMatch(member -> member.up() && healthOf(member).ready());
         boolean settled = haveAllReplicasReported() && control.isSettled() && sequencer.areVotersRecorded();
-        boolean ready = nodesReady && shortForks.isEmpty() && settled;
-        List<String> problems = problems(shortForks);
+        List<String> losingGround = control.streamsLosingGround();
+        boolean ready = nodesReady && shortForks.isEmpty() && settled && losingGround.isEmpty();
+        List<String> problems = new ArrayList<>(listed(losingGround));
+        problems.addAll(problems(shortForks));
         problems.addAll(UnreadyNodes.problems(view, control.reports()));
         addIf(nodesReady && !settled, "The cluster is not ready while shards or votes move between nodes.", problems);
         List<ClusterStatus.Backup> backups = BackupStatus.list(control.backups());

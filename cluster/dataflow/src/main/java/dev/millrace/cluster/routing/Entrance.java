@@ -16,7 +16,6 @@ import dev.millrace.cluster.runtime.PeerHealth;
 import dev.millrace.cluster.ticks.StepCounts;
 import dev.millrace.cluster.ticks.TickLink;
 import dev.millrace.cluster.view.Member;
-import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Topology;
 import dev.millrace.engine.time.rules.Level8;
 import dev.millrace.records.Ack;
@@ -502,10 +501,9 @@ public final class Entrance {
                 }
             });
             occupancy.onTaken(weightOf(request));
-            Priority priority = StreamInfo.priorityOf(ticks.view().catalog().findStream(request.stream()));
             local.take(
                     request,
-                    priority,
+                    ticks.view().catalog().findStream(request.stream()),
                     place == null ? Turn.NOW : place,
                     producer == null ? rows -> {} : settleIn(producer),
                     outcome);

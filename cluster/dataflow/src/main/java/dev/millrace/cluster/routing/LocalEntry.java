@@ -9,14 +9,15 @@ import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.PeerHealth;
 import dev.millrace.cluster.runtime.Slowest;
 import dev.millrace.cluster.tables.TableHost;
+import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.records.Ack;
 import dev.millrace.records.FadingSum;
 import dev.millrace.records.MillraceException;
-import dev.millrace.records.Priority;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.wire.Bytes;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Takes a request on this node: it waits for credit, goes into the log, and is folded. */
 public final class LocalEntry {
@@ -98,7 +99,7 @@ public final class LocalEntry {
     }
 
     /** {@code onParsed} gets its encoded rows. */
-    void take(Ingest request, Priority priority, Turn turn, Consumer<Bytes> onParsed, CompletableFuture<Ack> reply) {
+    void take(Ingest request, @Nullable StreamInfo stream, Turn turn, Consumer<Bytes> onParsed, CompletableFuture<Ack> reply) {
         MillraceException tooManyChanges = tables.refusal(request.stream());
         if (tooManyChanges != null) {
             reply.completeExceptionally(tooManyChanges);
@@ -109,7 +110,7 @@ public final class LocalEntry {
         long cameAtMs = clock.steadyMs();
         admission.admit(
                 number == null ? "" : number.producerId(),
-                priority,
+                stream,
                 bodyBytes,
                 request.client().prefersToWait(),
                 pass -> {

@@ -47,6 +47,7 @@ public final class Controllers implements Control {
     private final HoldMemory holdMemory;
     private final SlowStart slowStart;
     private final Housekeeping housekeeping;
+    private final ForkBacklogs backlogs;
     private final TickPace pace;
     private final NodeHealth health;
     private final RobbedHosts robbed;
@@ -71,6 +72,7 @@ public final class Controllers implements Control {
         slowStart = new SlowStart(view, reports, state::reachOfData, holdMemory::boundsBursts);
         backups = new Backups(clock);
         housekeeping = new Housekeeping(view, reports, new CutHolds(clock, messenger, backups));
+        backlogs = new ForkBacklogs(view, reports);
         pace = new TickPace(view, reports);
         health = new NodeHealth(view, reports);
         robbed = new RobbedHosts(view, reports);
@@ -121,6 +123,11 @@ public final class Controllers implements Control {
         return placement.problems();
     }
 
+    /** See {@link ForkBacklogs#problems}. */
+    public List<String> streamsLosingGround() {
+        return backlogs.problems();
+    }
+
     /** See {@link PlacementController#stuckForks}. */
     public List<ShardId> stuckForks() {
         return placement.stuckForks();
@@ -136,6 +143,7 @@ public final class Controllers implements Control {
         lead.onLeaderChanged();
         holdMemory.onLeaderChanged();
         slowStart.forget();
+        backlogs.forget();
         reducers.onLeaderChanged();
     }
 
@@ -173,6 +181,7 @@ public final class Controllers implements Control {
         reviewJumps(decisions);
         holdMemory.review(decisions::add);
         slowStart.review();
+        backlogs.review(make);
         pace.review(make);
 
         health.review(messenger.address(), make);

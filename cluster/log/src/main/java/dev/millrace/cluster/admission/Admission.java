@@ -3,7 +3,9 @@ package dev.millrace.cluster.admission;
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.ticks.Ticks;
+import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Tick;
 import dev.millrace.cluster.view.TickBatch;
 import dev.millrace.records.ErrorCode;
@@ -114,16 +116,19 @@ public final class Admission implements Ticks.Listener {
     /** Calls exactly one of the two, now or within about a second. Requests with no producer id share the empty one. A patient request has all of that second. */
     public void admit(
             String producer,
-            Priority priority,
+            @Nullable StreamInfo stream,
             int bodyBytes,
             boolean isPatient,
             Consumer<Pass> start,
             Consumer<MillraceException> refuse) {
         long bytes = (long) bodyBytes + REQUEST_OVERHEAD_BYTES;
+        Priority priority = StreamInfo.priorityOf(stream);
         Rank rank = rankOf(priority);
         boolean isProtected = priority == Priority.HIGH && bytes <= SMALL_BYTES && protectedBytes < PROTECTED_BYTES;
         if (view.isOverloaded() && !isProtected) {
             refuse.accept(refusal(rank, "queries are far behind the log", BEHIND_RETRY_MS));
+        } else if (stream != null && bodyBytes > 0 && !isProtected && isAtItsBound(stream)) {
+            refuse.accept(refusal(rank, "most queries on this stream are far behind it", BEHIND_RETRY_MS));
         } else if (!isPatient && priority != Priority.HIGH && callers.areTooMany(cores, patientInLine())) {
             refuse.accept(refusal(rank, "too many connections are waiting for this node", retryAfterMs()));
         } else if (!memory.tryTake(bytes, priority)) {
@@ -172,6 +177,15 @@ public final class Admission implements Ticks.Listener {
 
     public Callers callers() {
         return callers;
+    }
+
+    private boolean isAtItsBound(StreamInfo stream) {
+        for (Change.StreamsBounded.Bound bound : view.streamBounds()) {
+            if (bound.streamId() == stream.id()) {
+                return view.nextOffset(stream.id()) >= bound.beforeOffset();
+            }
+        }
+        return false;
     }
 
     private int patientInLine() {

@@ -132,7 +132,8 @@ public sealed interface Change
                 Change.ExpectationsChanged,
                 Change.SenderFinished,
                 Change.StampedOnArrival,
-                Change.JoinsDelayed {
+                Change.JoinsDelayed,
+                Change.StreamsBounded {
     /** Up to the tick with this time, the log is judged by the edition before. In a new cluster that is the first tick. */
     interface NewRules {
         Edition edition();
@@ -378,6 +379,12 @@ public sealed interface Change
 
     /** By how much the typical shard has stayed later than it may be. Credit shrinks by it. */
     record ShardsLate(long ms) implements Change {}
+
+    /** From level 10. All the streams whose forks lose ground. Nodes refuse a stream's rows once its next offset has reached its bound. */
+    record StreamsBounded(List<Bound> all) implements Change {
+        public record Bound(int streamId, long beforeOffset) {}
+    }
+
     /** The registration's stored windows that are placed at or before this time, which is the tick's, are to be deleted. */
     record ResultsPurged(long queryId, long through) implements Change {}
 

@@ -421,6 +421,11 @@ public final class ClusterView {
         return pace.shardsLateMs;
     }
 
+    /** See {@link Change.StreamsBounded}. */
+    public List<Change.StreamsBounded.Bound> streamBounds() {
+        return pace.bounds;
+    }
+
     /** See {@link Change.LossAccepted}. It is 0 once that consent has ended. */
     public long lossAcceptedThrough() {
         return losses.named.hasConsentEnded() ? 0 : losses.acceptedThrough;

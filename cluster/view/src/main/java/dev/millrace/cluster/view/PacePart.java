@@ -8,11 +8,13 @@ final class PacePart implements ViewPart {
 
     long tickPeriodMs = FIRST_TICK_PERIOD_MS;
     long shardsLateMs;
+    List<Change.StreamsBounded.Bound> bounds = List.of();
 
     @Override
     public void declare(Cases<Change> changes) {
         changes.on(Change.PaceChanged.class, changed -> tickPeriodMs = changed.periodMs());
         changes.on(Change.ShardsLate.class, late -> shardsLateMs = late.ms());
+        changes.on(Change.StreamsBounded.class, bounded -> bounds = bounded.all());
         changes.ignore(Change.OverloadChanged.class);
         changes.ignore(Change.ProducerLimitChanged.class);
     }
@@ -21,11 +23,15 @@ final class PacePart implements ViewPart {
     public void snapshot(List<Change> changes) {
         changes.add(new Change.ShardsLate(shardsLateMs));
         changes.add(new Change.PaceChanged(tickPeriodMs));
+        if (!bounds.isEmpty()) {
+            changes.add(new Change.StreamsBounded(bounds));
+        }
     }
 
     @Override
     public void clear() {
         tickPeriodMs = FIRST_TICK_PERIOD_MS;
         shardsLateMs = 0;
+        bounds = List.of();
     }
 }
