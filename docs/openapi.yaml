@@ -692,7 +692,7 @@ components:
       properties:
         node: {type: string, description: The node that answered}
         leader: {type: string}
-        ready: {type: boolean, description: "Every active node is up and has caught up, and no data is short of copies"}
+        ready: {type: boolean, description: "Every active node is up and has caught up, no data is short of copies, and no stream's results are losing ground"}
         time: {$ref: "#/components/schemas/Time"}
         streams: {type: integer}
         queries: {type: integer}
