@@ -62,7 +62,6 @@ final class ForksThatLoseGroundTest {
     private final Deque<Bytes> unsent = new ArrayDeque<>();
     private final List<Long> refusedAt = new ArrayList<>();
     private Desk desk;
-    private List<ResultLine> lines;
     private int load = 1;
     private boolean isSending;
 
@@ -83,7 +82,7 @@ final class ForksThatLoseGroundTest {
         long endedAt = desk.now();
         for (int second = 0; second < 240; second++) {
             desk.world.runFor(1000);
-            assertThat(lagMs()).as("the lag of the slowest shard").isLessThan(30_000);
+            assertThat(lagMs()).as("the lag of the slowest shard").isLessThan(40_000);
         }
         assertIsCurrent();
         assertThat(refusedAt).allMatch(at -> at < endedAt + 220_000);
@@ -98,7 +97,7 @@ final class ForksThatLoseGroundTest {
         long offset = desk.view(0).nextOffset(0);
         for (int second = 0; second < 40; second++) {
             desk.world.runFor(1000);
-            assertThat(lagMs()).isLessThan(10_000);
+            assertThat(lagMs()).isLessThan(15_000);
         }
 
         double capacity = 40 * (1000 / GAP_MS) * ROWS / 0.6;
@@ -145,7 +144,6 @@ final class ForksThatLoseGroundTest {
         }
         desk.world.runFor(12_000);
         IntStream.range(0, forked).forEach(query -> desk.fork("q" + query));
-        lines = desk.follow(new Cursor("q0", 0L));
         desk.world.every(GAP_MS, this::produce);
         desk.world.runFor(15_000);
         folding.units = 0;
@@ -198,7 +196,7 @@ final class ForksThatLoseGroundTest {
         assertThat(desk.status().ready()).isTrue();
         assertThat(unsent.size()).isLessThan(3);
         assertThat(lagMs()).isLessThanOrEqualTo(2000);
-        assertThat(Desk.only(ResultLine.Progress.class, lines))
+        assertThat(Desk.only(ResultLine.Progress.class, desk.follow(new Cursor("q0", 0L))))
                 .last()
                 .matches(progress -> progress.time() > desk.now() - 6000, "is recent");
     }

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.control;
 
+import java.util.Collection;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -11,20 +12,27 @@ import java.util.TreeMap;
  * is bounded at that size, until the stream has stopped reaching the bound.
  */
 final class ForkBacklog {
+    /** Between samples. */
+    static final long GAP_MS = 500;
+
+    /** A fork that keeps up lags by an epoch or two. */
+    static final long USUAL_LAG_MS = 2000;
+
     /** The pace of reading is measured over so long, and a backlog must have been full, or not full, for so long. */
-    static final long SPAN_MS = 10_000;
+    private static final long SPAN_MS = 10_000;
 
     /** Queries that have got no further for so long wait for something else than cores, and fewer rows would not help them. */
     private static final long STUCK_MS = 60_000;
 
     /** The stream's next offset at some time, and the time through which its queries had then read. */
-    private record Sample(long offset, long readThrough) {}
+    private record Sample(long offset, long readThrough, boolean isAtBound) {}
 
     private final NavigableMap<Long, Sample> trail = new TreeMap<>();
     private long fullAt;
     private long roomAt;
     private long movedAt;
-    private long bound = Long.MAX_VALUE;
+    private long fullOffset;
+    private long bound;
     private boolean losesGround;
     private boolean hasMovedWhileFull;
 
@@ -34,21 +42,23 @@ final class ForkBacklog {
 
     void add(long time, long nextOffset, long readThrough) {
         Map.Entry<Long, Sample> last = trail.lastEntry();
-        trail.put(time, new Sample(nextOffset, readThrough));
+        trail.put(time, new Sample(nextOffset, readThrough, nextOffset >= bound));
         boolean hasMoved = last != null && readThrough > last.getValue().readThrough();
         movedAt = hasMoved ? time : movedAt;
-        long mostUnread = Math.max(1, rowsReadSince(time - SPAN_MS) / 2);
-        long newBound = offsetAt(readThrough) + mostUnread;
+        long rowsRead = rowsReadSince(time - SPAN_MS);
+        long newFullOffset = offsetAt(readThrough) + Math.max(1, rowsRead / 2);
         // A stream that stands at its bound has room again as soon as that is raised.
-        if (nextOffset >= Math.min(newBound, losesGround ? bound : Long.MAX_VALUE)) {
+        if (lagMs() > USUAL_LAG_MS && nextOffset >= Math.min(newFullOffset, losesGround ? fullOffset : Long.MAX_VALUE)) {
             hasMovedWhileFull |= hasMoved;
             fullAt = time;
         } else {
             hasMovedWhileFull &= losesGround;
             roomAt = time;
         }
-        losesGround = losesGround ? time - fullAt < SPAN_MS : time - roomAt >= SPAN_MS && hasGrown(time);
-        bound = newBound;
+        losesGround = losesGround ? time - fullAt < SPAN_MS || wantsMore(time) : time - roomAt >= SPAN_MS && hasGrown(time);
+        fullOffset = newFullOffset;
+        // Else all the room would be filled at once, and the forks would have one huge step and then nothing to do.
+        bound = Math.min(fullOffset, nextOffset + Math.max(1, 2 * rowsRead * GAP_MS / SPAN_MS));
         Long oldestNeeded = trail.floorKey(Math.min(readThrough, sampleAt(time - SPAN_MS).readThrough()) - SPAN_MS);
         if (oldestNeeded != null) {
             trail.headMap(oldestNeeded).clear();
@@ -69,6 +79,12 @@ final class ForkBacklog {
     /** Of the log, that the queries have yet to read. */
     long lagMs() {
         return trail.lastKey() - trail.lastEntry().getValue().readThrough();
+    }
+
+    /** The bound rises at twice the pace of reading, so a stream that gets all it wants stands there half of the time at most. */
+    private boolean wantsMore(long time) {
+        Collection<Sample> recent = trail.tailMap(time - SPAN_MS, false).values();
+        return 4 * recent.stream().filter(Sample::isAtBound).count() > 3L * recent.size();
     }
 
     private boolean hasGrown(long time) {

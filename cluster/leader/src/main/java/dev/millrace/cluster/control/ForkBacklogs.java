@@ -19,11 +19,6 @@ import java.util.function.Consumer;
  * stream goes by the place that most of its queries have yet to pass, and never by one query alone.
  */
 final class ForkBacklogs {
-    private static final long GAP_MS = 500;
-
-    /** A fork that keeps up lags by an epoch or two. Only the streams that have a later one are watched. */
-    private static final long WATCHED_LAG_MS = 2000;
-
     private final ClusterView view;
     private final Evidence evidence;
     private final Map<Integer, ForkBacklog> byStream = new TreeMap<>();
@@ -39,7 +34,7 @@ final class ForkBacklogs {
     }
 
     void review(Consumer<Change> make) {
-        if (view.time() < reviewedAt + GAP_MS) {
+        if (view.time() < reviewedAt + ForkBacklog.GAP_MS) {
             return;
         }
         reviewedAt = view.time();
@@ -87,7 +82,7 @@ final class ForkBacklogs {
         ForkBacklog known = byStream.get(streamId);
         boolean isWatched = view.catalog().isLive(streamId)
                 && ((known != null && known.losesGround())
-                        || forks.stream().anyMatch(fork -> readThrough(fork) < view.time() - WATCHED_LAG_MS));
+                        || forks.stream().anyMatch(fork -> readThrough(fork) < view.time() - ForkBacklog.USUAL_LAG_MS));
         if (isWatched) {
             byStream.computeIfAbsent(streamId, id -> new ForkBacklog(view.time()))
                     .add(view.time(), view.nextOffset(streamId), readThroughByMost(streamId, forks));
