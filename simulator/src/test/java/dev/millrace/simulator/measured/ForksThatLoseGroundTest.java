@@ -132,15 +132,15 @@ final class ForksThatLoseGroundTest {
     }
 
     private void begin(String time, String watermark, int queries, int forked) {
-        desk = new Desk(
-                Shape.ofNodes(1), "CREATE STREAM s (ts TIMESTAMP, meter BIGINT, w BIGINT" + watermark + ")");
+        desk = new Desk(Shape.ofNodes(1), "CREATE STREAM s (ts TIMESTAMP, meter BIGINT, w BIGINT" + watermark + ")");
         desk.fleet.hosts().get(0).machine().setCpuCount(2);
         desk.fleet.hosts().get(0).machine().setCpuCosts(folding);
         desk.restartFromCheckpoints();
         for (int query = 0; query < queries; query++) {
             // An alarm stays in its fork however cheap it is.
-            desk.sql("CREATE ALARM q%d ON TUMBLE(s, %s, INTERVAL '1' SECOND) PER meter WHERE w %s RAISE WHEN SUM(w + %d) < 0"
-                    .formatted(query, time, query < forked ? "> 0" : "= 0", query));
+            desk.sql(
+                    "CREATE ALARM q%d ON TUMBLE(s, %s, INTERVAL '1' SECOND) PER meter WHERE w %s RAISE WHEN SUM(w + %d) < 0"
+                            .formatted(query, time, query < forked ? "> 0" : "= 0", query));
         }
         desk.world.runFor(12_000);
         IntStream.range(0, forked).forEach(query -> desk.fork("q" + query));

@@ -99,7 +99,12 @@ public final class LocalEntry {
     }
 
     /** {@code onParsed} gets its encoded rows. */
-    void take(Ingest request, @Nullable StreamInfo stream, Turn turn, Consumer<Bytes> onParsed, CompletableFuture<Ack> reply) {
+    void take(
+            Ingest request,
+            @Nullable StreamInfo stream,
+            Turn turn,
+            Consumer<Bytes> onParsed,
+            CompletableFuture<Ack> reply) {
         MillraceException tooManyChanges = tables.refusal(request.stream());
         if (tooManyChanges != null) {
             reply.completeExceptionally(tooManyChanges);

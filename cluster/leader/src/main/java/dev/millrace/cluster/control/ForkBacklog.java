@@ -48,18 +48,21 @@ final class ForkBacklog {
         long rowsRead = rowsReadSince(time - SPAN_MS);
         long newFullOffset = offsetAt(readThrough) + Math.max(1, rowsRead / 2);
         // A stream that stands at its bound has room again as soon as that is raised.
-        if (lagMs() > USUAL_LAG_MS && nextOffset >= Math.min(newFullOffset, losesGround ? fullOffset : Long.MAX_VALUE)) {
+        if (lagMs() > USUAL_LAG_MS
+                && nextOffset >= Math.min(newFullOffset, losesGround ? fullOffset : Long.MAX_VALUE)) {
             hasMovedWhileFull |= hasMoved;
             fullAt = time;
         } else {
             hasMovedWhileFull &= losesGround;
             roomAt = time;
         }
-        losesGround = losesGround ? time - fullAt < SPAN_MS || wantsMore(time) : time - roomAt >= SPAN_MS && hasGrown(time);
+        losesGround =
+                losesGround ? time - fullAt < SPAN_MS || wantsMore(time) : time - roomAt >= SPAN_MS && hasGrown(time);
         fullOffset = newFullOffset;
         // Else all the room would be filled at once, and the forks would have one huge step and then nothing to do.
         bound = Math.min(fullOffset, nextOffset + Math.max(1, 2 * rowsRead * GAP_MS / SPAN_MS));
-        Long oldestNeeded = trail.floorKey(Math.min(readThrough, sampleAt(time - SPAN_MS).readThrough()) - SPAN_MS);
+        Long oldestNeeded =
+                trail.floorKey(Math.min(readThrough, sampleAt(time - SPAN_MS).readThrough()) - SPAN_MS);
         if (oldestNeeded != null) {
             trail.headMap(oldestNeeded).clear();
         }
@@ -120,7 +123,8 @@ final class ForkBacklog {
             return sampleAt(time).offset();
         }
         long spanMs = Math.min(SPAN_MS, trail.lastKey() - first.getKey());
-        long rows = sampleAt(first.getKey() + spanMs).offset() - first.getValue().offset();
+        long rows =
+                sampleAt(first.getKey() + spanMs).offset() - first.getValue().offset();
         return first.getValue().offset() - (long) ((double) rows * (first.getKey() - time) / Math.max(1, spanMs));
     }
 }
