@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.ticks.Ticks;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node that has stood still, in a long turn or a collection, has heard nothing. That does not show that it is cut off. */
@@ -30,6 +32,41 @@ final class OwnStallsTest {
 
         assertThat(scene.lines).noneMatch(ResultLine.Failed.class::isInstance);
         assertThat(scene.results()).containsExactly(1L, 2L);
+    }
+
+    /** Every node stands still, at each stage of a statement's way. */
+    @ParameterizedTest
+    @CsvSource({"1, CREATE STREAM other (k INT)", "1, SHOW STREAMS", "3, SHOW STREAMS"})
+    void itAnswersTheStatementsThatItHadBegun(int nodes, String statement) {
+        for (int runsForMs = 0; runsForMs < 12; runsForMs++) {
+            Scene scene = new Scene(nodes, "SELECT id FROM s");
+            var reply = scene.node(0).sql(statement, null);
+            scene.world.runFor(runsForMs);
+
+            IntStream.range(0, nodes).forEach(node -> scene.machine(node).pause());
+            scene.world.runFor(7_000);
+            IntStream.range(0, nodes).forEach(node -> scene.machine(node).resume());
+
+            assertThat(scene.await(reply)).hasSize(1);
+        }
+    }
+
+    /** Its sender may have given up, and sent others since. */
+    @Test
+    void itSendsNoOldStatementAgain() {
+        Scene scene = new Scene(3, "SELECT id FROM s");
+        List<String> others = List.of(scene.machine(1).address(), scene.machine(2).address());
+        scene.world.network().partitionOneWay(List.of(scene.machine(0).address()), others);
+        var reply = scene.node(0).sql("CREATE STREAM stale (k INT)", null);
+        scene.world.runFor(100);
+        scene.machine(0).pause();
+        scene.world.runFor(60_000);
+        scene.world.network().heal();
+        scene.machine(0).resume();
+        scene.world.runFor(2 * Ticks.SUBMIT_WITHIN_MS);
+
+        assertThat(reply).isCompletedExceptionally();
+        assertThat(scene.rows(1, "SHOW STREAMS LIKE 'stale'")).isEmpty();
     }
 
     @Test

@@ -27,6 +27,9 @@ final class Submissions {
     /** A long script is given time for about this many tries. */
     private static final int TRIES = 16;
 
+    /** Submissions are looked at far more often, so the node stood still for the rest of a longer gap. */
+    private static final long LONGEST_LOOK_GAP_MS = 1_000;
+
     private static final class Pending {
         final Submission submission;
         final Consumer<Outcome> then;
@@ -37,6 +40,8 @@ final class Submissions {
         final long madeAtMs;
         long giveUpAtMs;
         long sentAtMs;
+        long lookedAtMs;
+        long stoodMs;
 
         Pending(Submission submission, Consumer<Outcome> then, long nowMs) {
             this.submission = submission;
@@ -55,7 +60,21 @@ final class Submissions {
             patienceMs = Ticks.SUBMIT_WITHIN_MS + (long) TRIES * (inRequest / STATEMENTS_PER_EXTRA_MS);
             madeAtMs = nowMs;
             sentAtMs = nowMs;
+            lookedAtMs = nowMs;
             waitFrom(nowMs);
+        }
+
+        /** A node that stands still hears no receipt, so a statement or a read waits that much longer. A batch's sender has a retry, and is told at once. */
+        void look(long nowMs) {
+            if (submission instanceof Submission.Barrier || submission instanceof Submission.Definitions) {
+                stoodMs += Math.max(0, nowMs - lookedAtMs - LONGEST_LOOK_GAP_MS);
+            }
+            lookedAtMs = nowMs;
+        }
+
+        /** Whoever sent a statement may have given up by then, and sent others. A barrier changes nothing. */
+        boolean mayBeSentAt(long timeMs) {
+            return timeMs <= giveUpAtMs || submission instanceof Submission.Barrier;
         }
 
         void waitFrom(long nowMs) {
@@ -173,13 +192,14 @@ final class Submissions {
         }
         long nowMs = clock.steadyMs();
         long allowanceMs = syncAllowanceMs.getAsLong();
-        giveUp(entry -> nowMs > entry.giveUpAtMs + allowanceMs);
+        pending.values().forEach(entry -> entry.look(nowMs));
+        giveUp(entry -> nowMs > entry.giveUpAtMs + entry.stoodMs + allowanceMs);
         if (incarnation == null) {
             return;
         }
         List<Envelope> due = new ArrayList<>();
         pending.forEach((number, entry) -> {
-            if (isDue.test(entry)) {
+            if (isDue.test(entry) && entry.mayBeSentAt(nowMs - allowanceMs)) {
                 entry.sentAtMs = nowMs;
                 due.add(new Envelope(
                         Objects.requireNonNull(incarnation), number, pending.firstKey(), entry.submission));

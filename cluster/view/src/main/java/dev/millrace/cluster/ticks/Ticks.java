@@ -17,7 +17,7 @@ public interface Ticks {
     /** A node that has had no tick for this long counts as cut off. */
     long CUT_OFF_MS = 2_000;
 
-    /** A submission that has had no receipt for this long has an unknown outcome. */
+    /** A submission that has had no receipt for this long has an unknown outcome. A statement or a barrier does not count a pause of this node. */
     long SUBMIT_WITHIN_MS = 4_000;
 
     /** Always the same object. It is empty at first, and may be stale: see {@link #afterFreshTick}. */
