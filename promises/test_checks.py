@@ -10,6 +10,7 @@ from unittest import mock
 
 from . import crowd, layers, workload
 from .checks import CHECKS, Evidence
+from .checks.notices import other_notices_have_a_cause
 from .recording.layered import taker_of
 
 _UNAVAILABLE = {"error": {"code": "unavailable", "message": "no leader", "retryable": True}}
@@ -604,6 +605,24 @@ class ChecksTest(unittest.TestCase):
                 ticks = map(_ticked_at, range(1500, 9000, 500))
                 _all(_STALL, *ticks, _life("w", "heavy_second", 1000), lost)(events)
                 self.assertEqual("losses_have_a_cause" not in violated(events), excused)
+
+    def test_a_tables_notice_begins_early_only_for_joins_on_measured_time_and_by_their_lag(self):
+        for names, start, excused in (
+            (["measured"], 18_000, True),
+            (["measured"], 14_000, False),
+            (["arrival"], 20_000, True),
+            (["arrival"], 16_000, False),
+            (["measured"], 16_000, True),
+            (["measured", "arrival"], 16_000, False),
+        ):
+            with self.subTest(names=names, start=start):
+                events = sound_history()
+                events["subscription"][0].cursors = dict.fromkeys(names, 0)
+                notice = _short("delayed", start, 21_000) | {"stream": workload.table_of("s")}
+                lives = _life("measured", "measured_feeders", 1000), _life("arrival", "by_feeder", 1000)
+                ticks = (_ticked_at(time) for time in range(1500, 30_000, 500) if not 18_500 < time < 21_000)
+                _all(*ticks, *lives, _also_hears(notice))(events)
+                self.assertEqual(not any(other_notices_have_a_cause(Evidence(events))), excused)
 
     def test_a_stall_after_an_election_proves_no_gap_in_it(self):
         events = sound_history()

@@ -160,9 +160,15 @@ def _names_of(subscription, line):
 def other_notices_have_a_cause(evidence):
     """A stall must explain each second of a `delayed` one. No run loses records, so only a reused name explains a `lost` one."""
     stalled = cache(lambda start, end: each_may_have_stalled(evidence, start, end, 1000, 1000))
-    for line in evidence.lines:
+    told = defaultdict(set)
+    for subscription in evidence.subscriptions:
+        for _, number in subscription.lines:
+            if _is("delayed", evidence.lines[number]):
+                told[number].update(_names_of(subscription, evidence.lines[number]))
+    for number, line in enumerate(evidence.lines):
         if "short" in line and not _is("late", line) and not _is("lost", line):
-            kept = _is("delayed", line) and stalled(_delayed_from(evidence, line), line["short"]["to"])
+            names = told[number] or line.get("queries", evidence.lives)
+            kept = _is("delayed", line) and stalled(_delayed_from(evidence, line, names), line["short"]["to"])
             yield unless(kept, lambda: f"{line} has no cause")
     for subscription in evidence.subscriptions:
         for _, line in evidence.lines_of(subscription):
@@ -178,15 +184,17 @@ def other_notices_have_a_cause(evidence):
             yield f"{story.prefix}: {line} has no cause"
 
 
-def _delayed_from(evidence, line):
-    """A table's notice to a join on measured time is in stamps. So it begins at the watermark, which trailed the delay by the lag."""
-    lags = [
-        life.lag
-        for name in line.get("queries", evidence.lives)
-        for life in evidence.lives[name]
-        if line.get("stream") == table_of(life.stream) and life.template in QUERIES and QUERIES[life.template].join
-    ]
-    return min(line["short"]["from"] + max(lags, default=0), line["short"]["to"] - 1)
+def _delayed_from(evidence, line, names):
+    """A table's notice to a join on measured time is in stamps. So it begins at the watermark, which trailed the delay by the lag.
+
+    It must be due to each of its names, so one that joins on `accepted_at` allows no lag.
+    """
+
+    def joins_it(life):
+        return line.get("stream") == table_of(life.stream) and life.template in QUERIES and QUERIES[life.template].join
+
+    lags = ([life.lag for life in evidence.lives[name] if joins_it(life)] for name in names)
+    return min(line["short"]["from"] + min(map(max, filter(None, lags)), default=0), line["short"]["to"] - 1)
 
 
 def _may_pass_over(evidence, subscription, name):

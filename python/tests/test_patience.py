@@ -62,7 +62,10 @@ def node() -> Iterator[Node]:
 
 
 def test_a_try_that_is_still_sending_is_not_given_up(node: Node) -> None:
+    sizes: list[int] = []
+
     def serve(request: Handler) -> None:
+        sizes.append(int(request.headers["Content-Length"]))
         request.read_body(pause=0.04)
         request.reply({"accepted": 1, "accepted_at": 1})
 
@@ -71,6 +74,8 @@ def test_a_try_that_is_still_sending_is_not_given_up(node: Node) -> None:
         producer.append(text="x" * (2 << 20))
         producer.flush()
         assert (producer.accepted, node.tries) == (1, 1)
+
+    assert not any(sizes[1:]), "closing sends no rows again"
 
 
 @pytest.mark.parametrize("is_frozen", [False, True])

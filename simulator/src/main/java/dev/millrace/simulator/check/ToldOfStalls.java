@@ -8,17 +8,32 @@ import dev.millrace.simulator.history.History;
 import dev.millrace.simulator.history.Life;
 import dev.millrace.simulator.history.Session;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 
-/** No progress passes a stall before the subscribers of a query with windows have a notice of it, and each notice has a cause in the ticks. It follows {@link Final}. */
+/**
+ * No progress passes a stall before the subscribers of a query with windows have a notice of it, nor the end of a long one before those of any
+ * other query have. Each notice has a cause in the ticks. It follows {@link Final}.
+ */
 final class ToldOfStalls implements Promise {
     /** A notice of a bend in time ends at a whole second. */
     private static final long ROUNDING_MS = 1000;
 
     /** An alert is told only of one whose marks last longer than this. */
     private static final long LONG_STALL_MS = 5000;
+
+    /** What is left to tell of a stall. Progress may not pass its start, or {@code notBefore} if that is later. */
+    private record Owed(long from, long to, long notBefore) {
+        Owed within(long start, long end) {
+            return new Owed(Math.max(from, start), Math.min(to, end), notBefore);
+        }
+
+        boolean isTold() {
+            return from >= to;
+        }
+    }
 
     @Override
     public void check(History history, Reference reference) {
@@ -34,17 +49,15 @@ final class ToldOfStalls implements Promise {
         long after = Objects.requireNonNullElseGet(
                 cursor.after(),
                 () -> ((ResultLine.Progress) session.lines.get(0).line()).time());
-        List<Gap> untold = new ArrayList<>();
+        List<Owed> untold = new ArrayList<>();
         lives.stream()
                 // A cursor has a life only once it has had all of the earlier ones, even if another query held its time
                 // back.
                 .filter(life -> life.startsAt() >= Objects.requireNonNullElse(cursor.life(), 0L))
-                .filter(life -> life.spec().window() != null && !wasStopped(session, life))
-                .forEach(life -> stallsOf(life, history)
-                        .map(stall -> new Gap(
-                                Math.max(stall.from(), Math.max(after, life.startsAt())),
-                                Math.min(stall.to(), life.endsAt())))
-                        .filter(stall -> stall.from() < stall.to())
+                .filter(life -> !wasStopped(session, life))
+                .forEach(life -> owedTo(life, history)
+                        .map(owed -> owed.within(Math.max(after, life.startsAt()), life.endsAt()))
+                        .filter(owed -> !owed.isTold())
                         .forEach(untold::add));
         for (Session.Heard heard : session.lines) {
             Notice notice = heard.line().noticeFor(cursor.name()).orElse(null);
@@ -53,11 +66,11 @@ final class ToldOfStalls implements Promise {
                         lives.stream()
                                 .anyMatch(life -> hasCause(notice, life, history) || isOfJoin(notice, life, history)),
                         () -> cursor.name() + " in " + session + " got " + notice + " with no cause");
-                untold.replaceAll(stall -> notice.covers(stall.from()) ? new Gap(notice.to(), stall.to()) : stall);
-                untold.removeIf(stall -> stall.from() >= stall.to());
+                untold.replaceAll(owed -> notice.covers(owed.from) ? owed.within(notice.to(), owed.to) : owed);
+                untold.removeIf(Owed::isTold);
             } else if (heard.line() instanceof ResultLine.Progress progress) {
                 require(
-                        untold.stream().allMatch(stall -> stall.from() >= progress.time()),
+                        untold.stream().allMatch(owed -> Math.max(owed.from, owed.notBefore) >= progress.time()),
                         () -> cursor.name() + " in " + session + ": " + progress + " passes one of " + untold);
             }
         }
@@ -67,6 +80,25 @@ final class ToldOfStalls implements Promise {
         return session.lines.stream()
                 .anyMatch(heard -> heard.line() instanceof ResultLine.Stopped stopped
                         && stopped.query().startsAt() == life.startsAt());
+    }
+
+    /** Only its end shows that a stall is long, and a life that ends sooner may have been left behind by then. */
+    private static Stream<Owed> owedTo(Life life, History history) {
+        if (life.spec().window() != null) {
+            return stallsOf(life, history).map(stall -> new Owed(stall.from(), stall.to(), 0));
+        }
+        List<Gap> joined = new ArrayList<>();
+        stallsOf(life, history).sorted(Comparator.comparingLong(Gap::from)).forEach(stall -> {
+            int last = joined.size() - 1;
+            if (last >= 0 && stall.from() <= joined.get(last).to()) {
+                joined.set(last, joined.get(last).joinedWith(stall));
+            } else {
+                joined.add(stall);
+            }
+        });
+        return joined.stream()
+                .filter(stall -> stall.to() - stall.from() > LONG_STALL_MS && stall.to() <= life.endsAt())
+                .map(stall -> new Owed(stall.from(), stall.to(), stall.to()));
     }
 
     private static Stream<Gap> stallsOf(Life life, History history) {
