@@ -5,14 +5,24 @@
 """
 import json
 import sys
+import time
 import uuid
+from urllib.error import HTTPError
 from urllib.request import Request, urlopen
 
 url = sys.argv[1] if len(sys.argv) > 1 else "http://127.0.0.1:7400"
 
 
 def post(path, content_type, body, headers=()):
-    return urlopen(Request(url + path, body.encode(), {"Content-Type": content_type, **dict(headers)}))
+    """Sends the same request again for as long as the node asks for that."""
+    while True:
+        try:
+            return urlopen(Request(url + path, body.encode(), {"Content-Type": content_type, **dict(headers)}))
+        except HTTPError as refusal:
+            error = json.load(refusal)["error"]
+            if not error["retryable"]:
+                sys.exit(error["message"])
+            time.sleep(error["retry_after_ms"] / 1000)
 
 
 post("/v1/sql", "text/plain", """
@@ -23,7 +33,7 @@ readings = [
     {"meter_id": 1, "feeder_id": 17, "kw": 2.5, "voltage": 230.1},
     {"meter_id": 2, "feeder_id": 17, "kw": 3.1, "voltage": 198.4},
 ]
-# After a 429, a 503 or no reply, send it again with these same headers. It counts once.
+# With these headers it counts once, so it can also be sent again if no reply comes.
 number = {"Producer-Id": str(uuid.uuid4()), "Producer-Seq": "0"}
 post("/v1/streams/readings/records", "application/x-ndjson", "\n".join(map(json.dumps, readings)), number).close()
 

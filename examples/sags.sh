@@ -5,7 +5,7 @@
 set -eu
 url=${1:-http://127.0.0.1:7400}
 
-curl -sS --fail-with-body "$url/v1/sql" -H 'Content-Type: text/plain' --data-binary '
+curl -sS --fail-with-body --retry 5 "$url/v1/sql" -H 'Content-Type: text/plain' --data-binary '
   CREATE STREAM readings (meter_id BIGINT, feeder_id INT, kw DOUBLE, voltage DOUBLE);
   CREATE QUERY curl_sags AS SELECT meter_id, voltage FROM readings WHERE voltage < 207'
 
@@ -18,4 +18,4 @@ meter_id,feeder_id,kw,voltage
 END
 
 # A subscription stays open, so this leaves it at the first line with rows. A notice of missing rows has "short" or "lost".
-curl -sN "$url/v1/subscribe" -d '{"queries": [{"name": "curl_sags", "after": 0}]}' | sed -n '/"short":/p; /"lost":/p; /"rows"/{p;q;}'
+curl -sN --retry 5 "$url/v1/subscribe" -d '{"queries": [{"name": "curl_sags", "after": 0}]}' | sed -n '/"short":/p; /"lost":/p; /"rows"/{p;q;}'

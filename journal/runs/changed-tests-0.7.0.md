@@ -70,17 +70,33 @@ Most name a bug that has a marked test and a row in the known issues. These two 
 
 ## Changed after this reading
 
-These have had no independent reading.
+Another model read these, up to 9f02878b5. It wrote none of them.
+
+| Check | Change | As strict? |
+|---|---|---|
+| The simulator's `ToldOfStalls` | It allows notices for alerts and alarms in a long stall, and a join's notice for an alarm that expects a table's keys | No, since it demanded none. It now demands those of a long stall for every query with no windows. Those of joins are still only allowed |
+| The simulator's `QuietWhenHealthy` | It allows a mark on an alarm's change whose countdown began in a partial window | Yes, with `SerialAlarm`, which demands just those marks |
+| The same | It allows the `lost` line of an alarm over a partial window of its input, which `Stacked` and the manual already did. Seed 20 met one once restarts had shifted its course | It is looser by that rule alone: the line must end before the alarm's first whole window |
+| The promise checker's `other_notices_have_a_cause` | A table's notice to a join on measured time may begin earlier by the query's lag, since it is in stamps | No. One such join anywhere in the run gave that lag to the notices of joins on `accepted_at` too, and there was no forgery. Now each name that got the notice must have the lag, and six cases show that |
+| `BoundedStepsTest.aDroppedQueryWhoseReplayKeeps...` | Its fourth and fifth starts last 10 s longer, since they now begin with a wait | Yes. It has as many crashes, the same 4 s of work before each, and the same assertion |
+| `SinksRoomTest.anAlarmIsRefusedBy...` | It has failed at its last step but one since d68fe1e3, and is marked as XF11 | No, as for any open bug. Its last assertion does not run |
+| `OldCountersTest` | Its producer has an id. With none, its replay just after a restart now counts as shared, and all its windows are marked. The old workload now runs too, marked as XZ16 | The same |
+| Python's `test_a_try_that_is_still_sending_is_not_given_up` | It counts the tries before the producer closes, since closing sends a request | No, since a close that sent the rows again would have passed. It now checks that no later request has a body |
+| Python's `test_a_late_notice_before_any_window_is_saved` | A cursor of 0 must now be saved | Yes |
+| `FrozenStoreTest` | A wait parks, and does not yield | Yes |
+| `CommandsTest`, `WideSubscriptionTest`, and the 40,000 alarms of `SinksOnAClusterTest` | They pass over `delayed` notices, which alerts and alarms on records now get in a long stall | Yes, of all else. No test of real nodes can say that such a notice is needless, so `QuietWhenHealthy` and `ToldOfStalls` do |
+
+## Changed to hold while nodes stand still
+
+The second model made these, for the reasons in [their bug's file](../bugs/0.7.0-tests-fail-when-nodes-stand-still.md). They have had no independent reading. No expected value changed.
 
 | Check | Change |
 |---|---|
-| The simulator's `ToldOfStalls` | It allows a join's notice for an alarm that expects a table's keys |
-| The simulator's `QuietWhenHealthy` | It allows a mark on an alarm's change whose countdown began in a partial window. `SerialAlarm` demands just those marks |
-| The same | It allows the `lost` line of an alarm over a partial window of its input, which `Stacked` and the manual already did. Seed 20 met one once restarts had shifted its course |
-| The promise checker's `other_notices_have_a_cause` | A table's notice to a join on measured time may begin earlier by the query's lag, since it is in stamps. It has no forgery yet |
-| `BoundedStepsTest.aDroppedQueryWhoseReplayKeeps...` | Its fourth and fifth starts last 10 s longer, since they now begin with a wait |
-| `SinksRoomTest.anAlarmIsRefusedBy...` | It has failed at its last step but one since d68fe1e3, and is marked as XF11 |
-| `OldCountersTest` | Its producer has an id. With none, its replay just after a restart now counts as shared, and all its windows are marked. The old workload now runs too, marked as XZ16 |
-| Python's `test_a_try_that_is_still_sending_is_not_given_up` | It counts the tries before the producer closes, since closing sends a request |
-| Python's `test_a_late_notice_before_any_window_is_saved` | A cursor of 0 must now be saved |
-| `CommandsTest`, `WideSubscriptionTest`, and the 40,000 alarms of `SinksOnAClusterTest` | They pass over `delayed` notices, which alerts and alarms on records now get in a long stall |
+| Each test that uses `CommandsTest.run` with a `--url` | `delayed` notices and a command's notes on waiting are left out. The timeout is 120 s unless one is named. A refusal that an unanswered try has put in doubt is asked for again |
+| `SinksOnAClusterTest.theManualsExamplePages...` | Its webhook refuses the raise twice, and not the first two posts. The first post that is no `delayed` notice must be the raise |
+| `ExamplesTest`, `WideSubscriptionTest`, and what `psql` prints | `delayed` notices are left out |
+| `PostgresClientsTest`, `PostgresAnswersTest`, `SelectedMarksTest` | So they are of JDBC's warnings. The others keep their order |
+| `InfluxClientTest`, `SecureClusterTest`, `WideSubscriptionTest` | A request that gets 503 is sent again |
+| `CommandsTest`, `UpgradeTest`, `InitTest`, `SecureClusterTest` | `status` and `/v1/ready` are asked again while they say "not ready", or no node has replied |
+| Kafka's connectors, and the commands that `ResumingTest` starts as processes | Their timeout is 120 s unless one is named |
+| `KafkaOutTest`, the two cases of a query that is long gone | They wait for the export's note of the query's end before they fence it |

@@ -7,6 +7,7 @@ import dev.millrace.cli.local.LocalNode;
 import dev.millrace.client.MillraceClient;
 import dev.millrace.client.TableWriter;
 import dev.millrace.server.runtime.FreePorts;
+import dev.millrace.testkit.Stalls;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -68,14 +69,14 @@ class CommandsTest {
         assertThat(cluster.nodes().get(0).pid()).isNotEqualTo(victim.pid());
         assertThat(cluster.nodes().subList(1, 3)).isEqualTo(before.subList(1, 3));
         assertThat(succeed("ingest", url, "s", good, "--producer-id=p")).contains("3 had been sent before");
-        assertThat(succeed("status", url))
+        assertThat(Stalls.outlast(() -> succeed("status", url)))
                 .contains("Ready", "ROUTED ON", before.get(2).address());
 
         assertThat(succeed("cluster", "stop", "--dir=" + dir)).contains("Stopped 3 nodes");
         assertFails(run("status", url, "--timeout=1"), Millrace.EXIT_UNAVAILABLE, "127.0.0.1");
         assertFails(run("cluster", "start", "--dir=" + dir, "--port=" + (port + 2)), 1, "--port " + port);
         cluster.start();
-        assertThat(withoutDelays(succeed("tail", url, "big", "--from-start", "-n1")))
+        assertThat(succeed("tail", url, "big", "--from-start", "-n1"))
                 .hasLineCount(2)
                 .contains("big  k=2  note=\"é\\nx\"", "k=3  note=null");
         raiseAnAlarm(url);
@@ -83,14 +84,9 @@ class CommandsTest {
                 .containsExactlyInAnyOrder("{\"k\":2,\"site\":\"north\"}", "{\"k\":4,\"site\":\"last\"}");
         assertFails(run("table", url, "s"), 1, "no table named s");
         succeed("sql", url, "DROP QUERY big");
-        assertThat(withoutDelays(succeed("tail", url, "big", "--after=0", "--json")))
+        assertThat(succeed("tail", url, "big", "--after=0", "--json"))
                 .hasLineCount(1)
                 .contains("{\"k\":3,\"note\":null}]}");
-    }
-
-    /** The readers of an alert are told of each long stall, such as a stop of the cluster. */
-    private static String withoutDelays(String lines) {
-        return lines.replaceAll("(?m)^.*(\\[short]  rows were held up|\"short\":\\{\"cause\":\"delayed\").*\n", "");
     }
 
     /** By a file, by SQL and by the Java client. */
@@ -262,9 +258,7 @@ class CommandsTest {
     }
 
     static void assertFails(Outcome outcome, int code, String text) {
-        // An ingest that takes over 5 s tells of its progress first.
-        String error = outcome.err().replaceFirst("(-- Sending to .*\\R)*", "");
-        assertThat(error).startsWith("millrace: ").contains(text).hasLineCount(1);
+        assertThat(outcome.err()).startsWith("millrace: ").contains(text).hasLineCount(1);
         assertThat(outcome.code()).isEqualTo(code);
     }
 
@@ -274,10 +268,28 @@ class CommandsTest {
         return outcome.out();
     }
 
+    /** A command that is sent to nodes outlasts their stalls, and what it says of those is left out. */
     static Outcome run(String... arguments) {
         StringWriter out = new StringWriter();
         StringWriter err = new StringWriter();
-        int code = Millrace.run(new PrintWriter(out, true), new PrintWriter(err, true), arguments);
-        return new Outcome(code, out.toString(), err.toString());
+        int code = Millrace.run(new PrintWriter(out, true), new PrintWriter(err, true), patient(arguments));
+        if (!hasOption("--url", arguments)) {
+            return new Outcome(code, out.toString(), err.toString());
+        }
+        // Only a try that went unanswered puts a refusal in doubt.
+        return err.toString().contains("an earlier attempt may have been applied, and a later one was refused")
+                ? run(arguments)
+                : new Outcome(code, Stalls.leftOutOf(out.toString()), Stalls.leftOutOf(err.toString()));
+    }
+
+    /** A stall and an election can use up the usual timeout. */
+    static String[] patient(String... arguments) {
+        return hasOption("--url", arguments) && !hasOption("--timeout", arguments)
+                ? Stream.concat(Stream.of(arguments), Stream.of("--timeout=120")).toArray(String[]::new)
+                : arguments;
+    }
+
+    private static boolean hasOption(String name, String... arguments) {
+        return Stream.of(arguments).anyMatch(word -> word.startsWith(name));
     }
 }

@@ -16,6 +16,8 @@ import dev.millrace.cli.local.LocalNode;
 import dev.millrace.client.ClientOptions;
 import dev.millrace.client.MillraceClient;
 import dev.millrace.server.runtime.FreePorts;
+import dev.millrace.testkit.Stalls;
+import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -34,6 +36,7 @@ import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
+import okhttp3.Interceptor;
 import okhttp3.OkHttpClient;
 import okhttp3.Request;
 import okhttp3.RequestBody;
@@ -390,6 +393,15 @@ class InfluxClientTest {
                 .build());
     }
 
+    /** As Telegraf does. */
+    private static Response proceedUntilAnswered(Interceptor.Chain chain) throws IOException {
+        try {
+            return Stalls.outlast(() -> chain.proceed(chain.request()), response -> response.code() == 503);
+        } catch (Exception e) {
+            throw new IOException(e);
+        }
+    }
+
     private static OkHttpClient.Builder trustingTheCluster() throws Exception {
         KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
         trusted.load(null);
@@ -402,6 +414,7 @@ class InfluxClientTest {
         SSLContext tls = SSLContext.getInstance("TLS");
         tls.init(null, trust.getTrustManagers(), null);
         return new OkHttpClient.Builder()
+                .addInterceptor(InfluxClientTest::proceedUntilAnswered)
                 .readTimeout(Duration.ofSeconds(60))
                 .sslSocketFactory(tls.getSocketFactory(), (X509TrustManager) trust.getTrustManagers()[0]);
     }

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cli.security.Keyring;
 import dev.millrace.server.runtime.FreePorts;
-import java.io.IOException;
+import dev.millrace.testkit.Stalls;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -77,7 +77,7 @@ class InitTest {
     }
 
     @Test
-    void theyFoundNoSecondClusterUntilAnAdministratorSaysSo() throws IOException {
+    void theyFoundNoSecondClusterUntilAnAdministratorSaysSo() throws Exception {
         int port = FreePorts.inARow(6);
         Keyring keys = new Keyring(dir.resolve("security"));
         String[] start = {"cluster", "start", "--dir=" + dir, "--port=" + port, "--secure"};
@@ -96,7 +96,7 @@ class InitTest {
         while (!Files.readString(dir.resolve("node-1.log")).contains("millrace init")) {
             run("status", url, ca, token, "--timeout=1");
         }
-        assertFails(run("status", url, ca, token, "--timeout=2"), 3, "millrace init");
+        assertFails(Stalls.outlast(() -> run("status", url, ca, token, "--timeout=2")), 3, "millrace init");
         assertFails(run("init", url, ca), 1, "needs a token");
 
         succeed("init", url, ca, token, "--timeout=120");

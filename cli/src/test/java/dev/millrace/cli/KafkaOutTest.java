@@ -7,10 +7,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -36,7 +38,7 @@ class KafkaOutTest extends KafkaFixture {
         out.awaitOutput("Writing to");
         client.sql("DROP QUERY brief");
         out.awaitOutput("brief was dropped");
-        await(() -> catchThrowable(() -> client.cursorsOfKept(List.of("brief"))) != null);
+        awaitLongGone("both", "brief");
         try (KafkaProducer<String, String> rival = broker.producer(Map.of("transactional.id", "millrace-both"))) {
             rival.initTransactions();
         }
@@ -58,7 +60,7 @@ class KafkaOutTest extends KafkaFixture {
         out.awaitOutput("Writing to");
         client.sql("DROP QUERY anew");
         out.awaitOutput("anew was dropped");
-        await(() -> catchThrowable(() -> client.cursorsOfKept(List.of("anew"))) != null);
+        awaitLongGone("anew", "anew");
         try (KafkaProducer<String, String> rival = broker.producer(Map.of("transactional.id", "millrace-anew"))) {
             rival.initTransactions();
         }
@@ -148,6 +150,18 @@ class KafkaOutTest extends KafkaFixture {
         assertThat(run("out", "all_aged", "--topic=aged", "--from-start").code())
                 .isZero();
         assertThat(messagesOf("aged")).singleElement().asString().contains("{\"id\":2}");
+    }
+
+    /** And until the export has noted the end. It takes that note back while it resumes its subscription, as after a stall. */
+    private void awaitLongGone(String topic, String query) {
+        await(() -> catchThrowable(() -> client.cursorsOfKept(List.of(query))) != null);
+        Map<String, @Nullable String> entries = new HashMap<>();
+        try (KafkaConsumer<String, String> consumer = broker.consumer(topic + ".millrace-cursors")) {
+            await(() -> {
+                consumer.poll(Duration.ofMillis(100)).forEach(entry -> entries.put(entry.key(), entry.value()));
+                return entries.get("ended:" + query) != null;
+            });
+        }
     }
 
     /** Leaves a cursor before three windows of two rows each, and gives those rows. The query and the topic have this name. */

@@ -2,6 +2,7 @@ package dev.millrace.cli;
 
 import static dev.millrace.cli.PostgresCluster.execute;
 import static dev.millrace.cli.PostgresCluster.rows;
+import static dev.millrace.cli.PostgresCluster.warningsOf;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -251,10 +252,10 @@ class PostgresAnswersTest {
         }
         try (Statement statement = jdbc.createStatement()) {
             assertThat(rows(statement.executeQuery("SELECT v FROM timed_now"))).containsExactly("0");
-            assertThat((Throwable) statement.getWarnings()).isNull();
+            assertThat(warningsOf(statement)).isEmpty();
             assertThat(rows(statement.executeQuery("SELECT v FROM untimed_now")))
                     .containsExactly("230");
-            assertThat((Throwable) statement.getWarnings()).hasMessageContaining("stamped in the future");
+            assertThat(warningsOf(statement).get(0)).contains("stamped in the future");
         }
     }
 

@@ -3,6 +3,7 @@ package dev.millrace.cli;
 import static dev.millrace.cli.PostgresCluster.assertRefused;
 import static dev.millrace.cli.PostgresCluster.execute;
 import static dev.millrace.cli.PostgresCluster.rows;
+import static dev.millrace.cli.PostgresCluster.warningsOf;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -260,16 +261,16 @@ class PostgresClientsTest {
             execute(jdbc, "CREATE OR REPLACE QUERY r_q AS SELECT 'k' || k AS x FROM r");
             cluster.ingest("r", "k\n3\n");
             assertThat(rows(select.executeQuery())).containsExactly("k3");
-            assertThat(select.getWarnings().getMessage()).contains("had other columns");
+            assertThat(warningsOf(select).get(0)).contains("had other columns");
             execute(jdbc, "DROP QUERY r_q");
             assertThat(rows(select.executeQuery())).containsExactly("k3");
-            assertThat(select.getWarnings().getNextWarning().getMessage()).contains("was dropped");
+            assertThat(warningsOf(select).get(1)).contains("was dropped");
             execute(jdbc, "CREATE QUERY r_q AS SELECT 'new' AS x FROM r");
             cluster.ingest("r", "k\n4\n");
             assertThat(rows(select.executeQuery())).containsExactly("k3", "new");
             execute(jdbc, "DROP QUERY r_q; CREATE QUERY r_q AS SELECT 'newer' AS x, k FROM r");
             assertThat(rows(select.executeQuery())).isEmpty();
-            assertThat(select.getWarnings().getMessage()).contains("had other columns");
+            assertThat(warningsOf(select).get(0)).contains("had other columns");
         }
     }
 

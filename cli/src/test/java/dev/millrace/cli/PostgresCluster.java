@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.millrace.cli.security.Keyring;
 import dev.millrace.server.runtime.FreePorts;
+import dev.millrace.testkit.Stalls;
 import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -17,10 +18,12 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 
@@ -81,7 +84,7 @@ record PostgresCluster(Path dir, int port, boolean secure) {
                 .redirectErrorStream(true);
         psql.environment().keySet().removeIf(name -> name.startsWith("PG"));
         psql.environment().putAll(environment);
-        return new String(psql.start().getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        return Stalls.leftOutOf(new String(psql.start().getInputStream().readAllBytes(), StandardCharsets.UTF_8));
     }
 
     static void execute(Connection connection, String sql) throws SQLException {
@@ -107,6 +110,14 @@ record PostgresCluster(Path dir, int port, boolean secure) {
             rows.add(String.join("|", values));
         }
         return rows;
+    }
+
+    /** In order, and with none of a stall. */
+    static List<String> warningsOf(Statement statement) throws SQLException {
+        return Stream.iterate(statement.getWarnings(), Objects::nonNull, SQLWarning::getNextWarning)
+                .map(warning -> Stalls.leftOutOf(warning.getMessage()))
+                .filter(message -> !message.isEmpty())
+                .toList();
     }
 
     static void assertRefused(String sqlState, String words, ThrowingCallable call) {

@@ -612,7 +612,7 @@ class ResumingTest {
                 "-cp",
                 System.getProperty("java.class.path"),
                 Millrace.class.getName()));
-        command.addAll(List.of(arguments));
+        command.addAll(List.of(CommandsTest.patient(arguments)));
         return new ProcessBuilder(command);
     }
 

@@ -16,6 +16,7 @@ import dev.millrace.client.Subscription;
 import dev.millrace.client.Window;
 import dev.millrace.server.runtime.FreePorts;
 import dev.millrace.server.security.NodeFiles;
+import dev.millrace.testkit.Stalls;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -103,12 +104,18 @@ class SecureClusterTest {
                         .output())
                 .contains("leader");
         assertThat(curl(url(1).replace("https", "http") + "/v1/ready").output()).contains("use https://");
-        assertFails(run("status", "--url=" + url(0), "--timeout=5"), Millrace.EXIT_UNAVAILABLE, "not trusted");
+        assertFails(Stalls.outlast(() -> run("status", "--url=" + url(0), "--timeout=5")), Millrace.EXIT_UNAVAILABLE, "not trusted");
     }
 
     @Test
     void aSubscriberThatEndsItsTlsSessionIsLetGo() throws Exception {
         succeed(as(keys.adminToken(), "sql", "CREATE QUERY watched AS SELECT k FROM s"));
+
+        assertThat(Stalls.outlast(SecureClusterTest::subscribeAndEndTheSession, "HTTP/1.1 503"::equals)).isEqualTo("HTTP/1.1 200");
+    }
+
+    /** Gives the start of the reply, once the node has closed the connection. */
+    private static String subscribeAndEndTheSession() throws IOException {
         String body = "{\"queries\": [{\"name\": \"watched\"}]}";
         String request = "POST /v1/subscribe HTTP/1.1\r\n" + bearer() + "\r\nContent-Length: " + body.length()
                 + "\r\n\r\n" + body;
@@ -123,13 +130,12 @@ class SecureClusterTest {
             // This version has no half-close, so nothing can be written to a client that has ended it.
             tls.setEnabledProtocols(new String[] {"TLSv1.2"});
             tls.getOutputStream().write(request.getBytes(StandardCharsets.UTF_8));
-            assertThat(tls.getInputStream().readNBytes(12))
-                    .asString(StandardCharsets.UTF_8)
-                    .isEqualTo("HTTP/1.1 200");
+            String status = new String(tls.getInputStream().readNBytes(12), StandardCharsets.UTF_8);
             tls.shutdownOutput();
 
             plain.getInputStream().readAllBytes();
             assertThat(plain.getInputStream().read()).isEqualTo(-1);
+            return status;
         }
     }
 
@@ -233,11 +239,11 @@ class SecureClusterTest {
         return "Authorization: Bearer " + keys.credentials().token();
     }
 
-    private static Exit curl(String... arguments) throws IOException, InterruptedException {
+    private static Exit curl(String... arguments) throws Exception {
         String[] common = {
             "curl", "-s", "--noproxy", "*", "--cacert", keys.authority().toString()
         };
-        return execute(Path.of("/dev/null"), plus(common, arguments));
+        return Stalls.outlast(() -> execute(Path.of("/dev/null"), plus(common, arguments)));
     }
 
     /** Skips the test where the program is not installed. CI installs it. */

@@ -11,8 +11,6 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
-import java.sql.SQLWarning;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -118,11 +116,7 @@ class SelectedMarksTest {
     private static List<String> warningsOf(String select) throws SQLException {
         try (PreparedStatement statement = jdbc.prepareStatement(select)) {
             assertThat(rows(statement.executeQuery())).isNotEmpty();
-            List<String> warnings = new ArrayList<>();
-            for (SQLWarning each = statement.getWarnings(); each != null; each = each.getNextWarning()) {
-                warnings.add(each.getMessage());
-            }
-            return warnings;
+            return PostgresCluster.warningsOf(statement);
         }
     }
 }

@@ -11,6 +11,7 @@ import dev.millrace.cli.local.LocalNode;
 import dev.millrace.client.ClientOptions;
 import dev.millrace.client.MillraceClient;
 import dev.millrace.server.runtime.FreePorts;
+import dev.millrace.testkit.Stalls;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -55,7 +56,7 @@ class SinksOnAClusterTest {
         LocalCluster cluster = new LocalCluster(dir.resolve("cluster"), 3, FreePorts.inARow(6), null, List.of());
         cluster.start();
         try (Receiver pager = new Receiver(() -> 200);
-                Receiver webhook = new Receiver(() -> tries.incrementAndGet() <= 2 ? 503 : 204);
+                Receiver webhook = new Receiver(body -> body.contains("raised") && tries.incrementAndGet() <= 2 ? 503 : 204);
                 Alertmanager alertmanager = new Alertmanager(dir, pager);
                 MillraceClient client = MillraceClient.connect(
                         cluster.nodes().stream().map(LocalNode::url).toList())) {
@@ -77,7 +78,10 @@ class SinksOnAClusterTest {
                     && !webhook.postsWith("cleared").isEmpty());
             assertThat(alertmanager.firing()).doesNotContain("meter_id");
 
-            Receiver.Post first = webhook.posts.element();
+            Receiver.Post first = webhook.posts.stream()
+                    .filter(post -> !Stalls.leftOutOf(post.body()).equals("[]"))
+                    .findFirst()
+                    .orElseThrow();
             assertThat(first.body()).contains("{\"meter_id\":7,\"alarm\":\"raised\"");
             assertThat(webhook.posts.stream()
                             .takeWhile(post -> !post.body().contains("cleared"))

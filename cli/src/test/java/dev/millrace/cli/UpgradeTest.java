@@ -14,6 +14,7 @@ import dev.millrace.client.Subscription;
 import dev.millrace.cluster.storage.SealedFile;
 import dev.millrace.server.runtime.FileDisk;
 import dev.millrace.server.runtime.FreePorts;
+import dev.millrace.testkit.Stalls;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -89,7 +90,7 @@ class UpgradeTest {
     }
 
     @Test
-    void aLaterReleasesNodeIsRefusedWithTheReasonInTheLog() throws IOException {
+    void aLaterReleasesNodeIsRefusedWithTheReasonInTheLog() throws Exception {
         int port = FreePorts.inARow(2);
         succeed("cluster", "start", "--dir=" + dir, "--nodes=1", "--port=" + port);
 
@@ -102,6 +103,6 @@ class UpgradeTest {
         }
 
         assertThat(dir.resolve("node-0.log")).content().contains("it speaks protocol 999, and this node speaks");
-        assertThat(succeed("status", "--url=http://127.0.0.1:" + port)).contains("Ready");
+        assertThat(Stalls.outlast(() -> succeed("status", "--url=http://127.0.0.1:" + port))).contains("Ready");
     }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.server.runtime.Address;
 import dev.millrace.server.runtime.FreePorts;
+import dev.millrace.testkit.Stalls;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -50,11 +51,8 @@ class WideSubscriptionTest {
             String cursors = IntStream.range(0, QUERIES)
                     .mapToObj(k -> "{\"name\":\"q" + k + "\",\"after\":0}")
                     .collect(Collectors.joining(",", "{\"queries\":[", "]}"));
-            try (Stream<String> lines = post("/v1/subscribe", cursors).body()) {
-                // So many statements can stall one core for long enough that alerts are told.
-                assertThat(lines.filter(line ->
-                                        !line.contains("\"progress\"") && !line.contains("\"cause\":\"delayed\""))
-                                .findFirst())
+            try (Stream<String> lines = Stalls.outlast(() -> post("/v1/subscribe", cursors), reply -> reply.statusCode() == 503).body()) {
+                assertThat(lines.map(Stalls::leftOutOf).filter(line -> !line.isEmpty() && !line.contains("\"progress\"")).findFirst())
                         .hasValueSatisfying(line -> assertThat(line).contains("\"q7\""));
             }
         } finally {

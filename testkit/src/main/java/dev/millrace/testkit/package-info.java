@@ -1,2 +1,2 @@
-/** What the tests of every module share: {@link dev.millrace.testkit.KnownBug}. */
+/** What the tests of every module share, such as {@link dev.millrace.testkit.KnownBug}. */
 package dev.millrace.testkit;

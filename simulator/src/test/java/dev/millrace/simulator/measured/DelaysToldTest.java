@@ -64,6 +64,29 @@ final class DelaysToldTest {
         }
     }
 
+    /** A first producer may be waiting in a socket, so a stream need not have had one. But it must have existed. */
+    @ParameterizedTest
+    @ValueSource(longs = {-4_000, -1_000, 0, 5, 20, 50, 100, 300, 1_000})
+    void anAlertOnANewStreamHearsOnlyOfAStallThatItsStreamWasThereFor(long createdAfterWakingMs) {
+        ward = new Ward(3, PLAIN);
+        String create = "CREATE STREAM fresh (kw INT); CREATE ALARM high ON fresh RAISE WHEN kw > 5";
+        long wakesAt = ward.now() + 4_500;
+        ward.desk.world.after(
+                4_500 + createdAfterWakingMs,
+                () -> ward.desk.fleet.call("sql", ward.well, api -> api.sql(create, null), done -> {}, error -> {}));
+        ward.runFor(1_000);
+        ward.desk.fleet.hosts().forEach(host -> host.machine().pause());
+        ward.runFor(3_500);
+        ward.desk.fleet.hosts().forEach(host -> host.machine().resume());
+        ward.runFor(15_000);
+
+        if (createdAfterWakingMs < -3_500) {
+            assertThat(delays("high")).anyMatch(notice -> notice.covers(wakesAt - 3_000));
+        } else {
+            assertThat(delays("high")).isEmpty();
+        }
+    }
+
     @Test
     void aSecondStreamOfOneProducerIsToldOfItsWait() {
         ward = new Ward(3, PLAIN + "CREATE STREAM first (kw INT);");
