@@ -285,7 +285,8 @@ class CommandsTest {
     /** A stall and an election can use up the usual timeout. */
     static String[] patient(String... arguments) {
         return hasOption("--url", arguments) && !hasOption("--timeout", arguments)
-                ? Stream.concat(Stream.of(arguments), Stream.of("--timeout=120")).toArray(String[]::new)
+                ? Stream.concat(Stream.of(arguments), Stream.of("--timeout=120"))
+                        .toArray(String[]::new)
                 : arguments;
     }
 

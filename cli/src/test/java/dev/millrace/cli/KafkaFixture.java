@@ -186,7 +186,9 @@ abstract class KafkaFixture {
 
     ChildJvm connector(String... arguments) throws IOException {
         ChildJvm connector = new ChildJvm(
-                Files.createTempFile(dir, arguments[0], ".log"), Millrace.class.getName(), CommandsTest.patient(command(arguments)));
+                Files.createTempFile(dir, arguments[0], ".log"),
+                Millrace.class.getName(),
+                CommandsTest.patient(command(arguments)));
         connectors.add(connector);
         return connector;
     }

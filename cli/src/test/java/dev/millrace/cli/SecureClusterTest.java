@@ -104,14 +104,18 @@ class SecureClusterTest {
                         .output())
                 .contains("leader");
         assertThat(curl(url(1).replace("https", "http") + "/v1/ready").output()).contains("use https://");
-        assertFails(Stalls.outlast(() -> run("status", "--url=" + url(0), "--timeout=5")), Millrace.EXIT_UNAVAILABLE, "not trusted");
+        assertFails(
+                Stalls.outlast(() -> run("status", "--url=" + url(0), "--timeout=5")),
+                Millrace.EXIT_UNAVAILABLE,
+                "not trusted");
     }
 
     @Test
     void aSubscriberThatEndsItsTlsSessionIsLetGo() throws Exception {
         succeed(as(keys.adminToken(), "sql", "CREATE QUERY watched AS SELECT k FROM s"));
 
-        assertThat(Stalls.outlast(SecureClusterTest::subscribeAndEndTheSession, "HTTP/1.1 503"::equals)).isEqualTo("HTTP/1.1 200");
+        assertThat(Stalls.outlast(SecureClusterTest::subscribeAndEndTheSession, "HTTP/1.1 503"::equals))
+                .isEqualTo("HTTP/1.1 200");
     }
 
     /** Gives the start of the reply, once the node has closed the connection. */

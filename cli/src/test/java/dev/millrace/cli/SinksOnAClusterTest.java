@@ -56,7 +56,8 @@ class SinksOnAClusterTest {
         LocalCluster cluster = new LocalCluster(dir.resolve("cluster"), 3, FreePorts.inARow(6), null, List.of());
         cluster.start();
         try (Receiver pager = new Receiver(() -> 200);
-                Receiver webhook = new Receiver(body -> body.contains("raised") && tries.incrementAndGet() <= 2 ? 503 : 204);
+                Receiver webhook =
+                        new Receiver(body -> body.contains("raised") && tries.incrementAndGet() <= 2 ? 503 : 204);
                 Alertmanager alertmanager = new Alertmanager(dir, pager);
                 MillraceClient client = MillraceClient.connect(
                         cluster.nodes().stream().map(LocalNode::url).toList())) {

@@ -103,6 +103,7 @@ class UpgradeTest {
         }
 
         assertThat(dir.resolve("node-0.log")).content().contains("it speaks protocol 999, and this node speaks");
-        assertThat(Stalls.outlast(() -> succeed("status", "--url=http://127.0.0.1:" + port))).contains("Ready");
+        assertThat(Stalls.outlast(() -> succeed("status", "--url=http://127.0.0.1:" + port)))
+                .contains("Ready");
     }
 }

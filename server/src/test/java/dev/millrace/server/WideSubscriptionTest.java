@@ -51,8 +51,12 @@ class WideSubscriptionTest {
             String cursors = IntStream.range(0, QUERIES)
                     .mapToObj(k -> "{\"name\":\"q" + k + "\",\"after\":0}")
                     .collect(Collectors.joining(",", "{\"queries\":[", "]}"));
-            try (Stream<String> lines = Stalls.outlast(() -> post("/v1/subscribe", cursors), reply -> reply.statusCode() == 503).body()) {
-                assertThat(lines.map(Stalls::leftOutOf).filter(line -> !line.isEmpty() && !line.contains("\"progress\"")).findFirst())
+            try (Stream<String> lines = Stalls.outlast(
+                            () -> post("/v1/subscribe", cursors), reply -> reply.statusCode() == 503)
+                    .body()) {
+                assertThat(lines.map(Stalls::leftOutOf)
+                                .filter(line -> !line.isEmpty() && !line.contains("\"progress\""))
+                                .findFirst())
                         .hasValueSatisfying(line -> assertThat(line).contains("\"q7\""));
             }
         } finally {

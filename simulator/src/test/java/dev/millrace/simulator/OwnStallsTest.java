@@ -55,7 +55,8 @@ final class OwnStallsTest {
     @Test
     void itSendsNoOldStatementAgain() {
         Scene scene = new Scene(3, "SELECT id FROM s");
-        List<String> others = List.of(scene.machine(1).address(), scene.machine(2).address());
+        List<String> others =
+                List.of(scene.machine(1).address(), scene.machine(2).address());
         scene.world.network().partitionOneWay(List.of(scene.machine(0).address()), others);
         var reply = scene.node(0).sql("CREATE STREAM stale (k INT)", null);
         scene.world.runFor(100);

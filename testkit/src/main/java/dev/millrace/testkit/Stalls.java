@@ -18,7 +18,8 @@ public final class Stalls {
     private static final Pattern TOLD =
             Pattern.compile(String.join("|", NOTICE_AS_JSON, NOTICE_IN_WORDS, NOTE_OF_A_COMMAND), Pattern.MULTILINE);
 
-    private static final Pattern NOT_YET = Pattern.compile("\"retryable\":true|\"ready\":false|^NOT READY|no node replied");
+    private static final Pattern NOT_YET =
+            Pattern.compile("\"retryable\":true|\"ready\":false|^NOT READY|no node replied");
 
     private Stalls() {}
 
