@@ -226,6 +226,9 @@ public interface WindowShard {
      */
     void limitTo(long stateBytes, long outputBytes);
 
+    /** Until the next {@link #limitTo}, the folds that hold at most {@code foldBytes} each are shed for state only past this higher limit. */
+    void spareSmallFolds(long foldBytes, long stateBytes);
+
     /**
      * A long text may be copied into each earlier pane of its group, all at once. From now on, any call that would multiply some groups'
      * panes past so many bytes throws {@link ScratchOverflow}.
@@ -257,8 +260,10 @@ public interface WindowShard {
     /**
      * Whether the rows that each alarm reads, and the groups of large windows, count as output. A burst that many alarms would take seconds to judge then sheds them before
      * they start, which suits a shard whose other queries must not wait.
+     *
+     * @param seconds over so many they are spread, in a step that catches up on several
      */
-    void countReadingsAsOutput(boolean counted);
+    void countReadingsAsOutput(boolean counted, int seconds);
 
     /** The folds that the limits have shed since the last call. Blocks lack all their windows from the last advance before that. */
     List<Outgrowth> takeOutgrown();

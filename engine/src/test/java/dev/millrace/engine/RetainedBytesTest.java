@@ -146,7 +146,7 @@ class RetainedBytesTest {
         texts.add("ON s PER k WHERE k = 7 RAISE WHEN v > 0");
         WindowShard shard = shardOf(texts);
         shard.limitTo(1 << 30, 1 << 20);
-        shard.countReadingsAsOutput(true);
+        shard.countReadingsAsOutput(true, 1);
         assertThat(send(shard, 0, KEYS).queryIds()).containsExactly(100);
         assertThat(shard.takeOutgrown()).singleElement().satisfies(outgrowth -> {
             assertThat(outgrowth.cost().queryIds()).hasSize(100);

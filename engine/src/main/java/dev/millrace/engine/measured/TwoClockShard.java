@@ -468,6 +468,11 @@ public final class TwoClockShard implements WindowShard {
     }
 
     @Override
+    public void spareSmallFolds(long foldBytes, long stateBytes) {
+        room.spareSmallFolds(foldBytes, stateBytes);
+    }
+
+    @Override
     public void limitScratch(long bytes) {
         room.limitScratch(bytes);
     }
@@ -494,8 +499,8 @@ public final class TwoClockShard implements WindowShard {
     }
 
     @Override
-    public void countReadingsAsOutput(boolean counted) {
-        room.countReadings(counted);
+    public void countReadingsAsOutput(boolean counted, int seconds) {
+        room.countReadings(counted, seconds);
     }
 
     @Override

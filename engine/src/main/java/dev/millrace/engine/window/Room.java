@@ -28,6 +28,11 @@ public final class Room {
     private final Runnable onFull;
     private final QueryWork work = new QueryWork(this);
     private long mostStateBytes = Long.MAX_VALUE;
+
+    /** The limit rises as far as this while only small folds pass it. */
+    private long lastStateBytes = Long.MAX_VALUE;
+
+    private long smallFoldBytes;
     private long mostOutputBytes = Long.MAX_VALUE;
     private long mostScratchBytes = Long.MAX_VALUE;
     private long spillsAtBytes = Long.MAX_VALUE;
@@ -44,6 +49,7 @@ public final class Room {
     private final Long2LongOpenHashMap readings = new Long2LongOpenHashMap(0);
 
     private boolean countsReadings;
+    private int secondsRead = 1;
 
     /** An id and not the fold, since storing a reference costs a fence. */
     private long idInHand = NO_QUERY;
@@ -55,7 +61,13 @@ public final class Room {
 
     public void limitTo(long newStateBytes, long newOutputBytes) {
         mostStateBytes = newStateBytes;
+        lastStateBytes = newStateBytes;
         mostOutputBytes = newOutputBytes;
+    }
+
+    public void spareSmallFolds(long foldBytes, long newStateBytes) {
+        smallFoldBytes = foldBytes;
+        lastStateBytes = Math.max(mostStateBytes, newStateBytes);
     }
 
     public void limitScratch(long bytes) {
@@ -142,7 +154,8 @@ public final class Room {
         work.endStep();
     }
 
-    public void countReadings(boolean counted) {
+    public void countReadings(boolean counted, int seconds) {
+        secondsRead = seconds;
         countsReadings = counted;
     }
 
@@ -151,7 +164,7 @@ public final class Room {
         if (!countsReadings) {
             return true;
         }
-        long weight = READING_WEIGHT * bytesEach;
+        long weight = READING_WEIGHT * bytesEach / secondsRead;
         alarms.forEach(alarm -> readings.addTo(alarm.query.id, weight));
         outputBytes += weight * alarms.size();
         return weight * alarms.size() <= mostOutputBytes;
@@ -160,8 +173,9 @@ public final class Room {
     /** A window may read many groups and give few rows. */
     void addGroupsRead(long queryId, int groups) {
         if (countsReadings && groups >= FEWEST_GROUPS_COUNTED) {
-            readings.addTo(queryId, (long) BYTES_FOR_A_GROUP * groups);
-            outputBytes += (long) BYTES_FOR_A_GROUP * groups;
+            long weight = (long) BYTES_FOR_A_GROUP * groups / secondsRead;
+            readings.addTo(queryId, weight);
+            outputBytes += weight;
         }
     }
 
@@ -186,9 +200,9 @@ public final class Room {
                 fold -> Arrays.stream(fold.queryIds()).map(output::get).sum();
         outputBytes = output.values().longStream().sum();
         List<FoldCost> kept = new ArrayList<>(folds);
-        List<FoldCost> chosen = takeCostliest(kept, FoldCost::stateBytes, stateBytes, mostStateBytes);
+        List<FoldCost> chosen = takeForState(kept);
         outputBytes -= chosen.stream().mapToLong(outputOf).sum();
-        List<FoldCost> forOutput = takeCostliest(kept, outputOf, outputBytes, mostOutputBytes);
+        List<FoldCost> forOutput = takeCostliest(kept, outputOf, outputBytes, mostOutputBytes, -1);
         outputBytes -= forOutput.stream().mapToLong(outputOf).sum();
         chosen.addAll(forOutput);
         chosen.forEach(fold -> Arrays.stream(fold.queryIds()).forEach(readings::remove));
@@ -206,12 +220,27 @@ public final class Room {
         return chosen;
     }
 
+    private List<FoldCost> takeForState(List<FoldCost> folds) {
+        if (stateBytes <= mostStateBytes || stateBytes > lastStateBytes) {
+            mostStateBytes = stateBytes > lastStateBytes ? lastStateBytes : mostStateBytes;
+            return takeCostliest(folds, FoldCost::stateBytes, stateBytes, mostStateBytes, -1);
+        }
+        List<FoldCost> taken = takeCostliest(folds, FoldCost::stateBytes, stateBytes, mostStateBytes, smallFoldBytes);
+        long left = stateBytes - taken.stream().mapToLong(FoldCost::stateBytes).sum();
+        mostStateBytes = Math.min(lastStateBytes, Math.max(mostStateBytes, left + left / 3));
+        return taken;
+    }
+
+    /** It takes none that has at most {@code sparedBytes}. */
     private static List<FoldCost> takeCostliest(
-            List<FoldCost> folds, ToLongFunction<FoldCost> bytesOf, long total, long limit) {
+            List<FoldCost> folds, ToLongFunction<FoldCost> bytesOf, long total, long limit, long sparedBytes) {
         List<FoldCost> taken = new ArrayList<>();
         if (total > limit) {
             folds.sort(Comparator.comparingLong(bytesOf));
             for (long left = total; left > limit - limit / 4 && !folds.isEmpty(); ) {
+                if (bytesOf.applyAsLong(folds.get(folds.size() - 1)) <= sparedBytes) {
+                    break;
+                }
                 taken.add(folds.remove(folds.size() - 1));
                 left -= bytesOf.applyAsLong(taken.get(taken.size() - 1));
             }

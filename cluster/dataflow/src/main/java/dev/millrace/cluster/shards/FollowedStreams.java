@@ -5,6 +5,7 @@ import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Fork;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.Spells;
+import dev.millrace.engine.time.Holds;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -19,15 +20,17 @@ final class FollowedStreams {
     private final ShardId shard;
     private final ClusterView view;
     private final Windows windows;
+    private final Surges surges;
     private final IntSet streamIds = new IntLinkedOpenHashSet();
 
     /** A fork has one stream, from start to end. */
     private final boolean isFork;
 
-    FollowedStreams(ShardId shard, ClusterView view, Windows windows, long from) {
+    FollowedStreams(ShardId shard, ClusterView view, Windows windows, Surges surges, long from) {
         this.shard = shard;
         this.view = view;
         this.windows = windows;
+        this.surges = surges;
         Fork fork = view.shardMap().fork(shard);
         isFork = fork != null;
         if (fork != null) {
@@ -41,12 +44,22 @@ final class FollowedStreams {
             Spells spells = view.spells(streamId);
             spells.holds().all().stream()
                     .filter(hold -> hold.until() >= from)
-                    .forEach(hold -> windows.hold(streamId, hold));
+                    .forEach(hold -> hold(streamId, hold));
             spells.markedTimers().stream()
                     .filter(spell -> spell.until() >= from)
                     .forEach(spell -> windows.markTimers(streamId, spell));
             spells.landings().forEach(delays -> windows.noteLanded(streamId, delays));
         }
+    }
+
+    void hold(int streamId, Holds.Hold hold) {
+        windows.hold(streamId, hold);
+        surges.add(hold);
+    }
+
+    void move(Change.WatermarkMoved moved) {
+        windows.moveWatermark(moved);
+        surges.add(moved, () -> view.watermarks(moved.streamId()).at(moved.time() - 1));
     }
 
     boolean has(int streamId) {
@@ -77,6 +90,7 @@ final class FollowedStreams {
         }
         IntSet kept = new IntOpenHashSet(streamIds);
         windows.keepStreams(kept::contains);
+        surges.keep(kept::contains);
     }
 
     private boolean hasOnlyItsOwnAt(long time) {

@@ -495,6 +495,7 @@ final class Replica {
         @Override
         public void failForDisk() {
             if (isCurrent()) {
+                leeway.allowNoSurges(Objects.requireNonNull(run).advancedTo());
                 restartAfter(failedSteps.addForDisk());
             }
         }

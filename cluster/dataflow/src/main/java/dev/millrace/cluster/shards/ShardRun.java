@@ -120,14 +120,15 @@ final class ShardRun {
         map = ticks.view().shardMap();
         fork = map.fork(shard);
         departures = new Departures(shard, ticks.view());
-        limiter = new StepLimits(shard, context, leeway, host::restart);
+        Surges surges = new Surges();
+        limiter = new StepLimits(shard, context, leeway, surges, host::restart);
         windows = new Windows(shard, context, limiter, departures, start.time(), host, this::run);
         parts = new StepParts(shard, context, windows, this::run);
         meter = new CostMeter(shard, context, windows, start.time(), checkpoints::hasten);
         startedAt = start.time();
         advancedTo = start.time();
         inbox.closeThrough(start.time());
-        reader = new TickReader(shard, start, context, inbox, windows, departures, this::run);
+        reader = new TickReader(shard, start, context, inbox, windows, departures, surges, this::run);
         departures.refresh();
         // Those that leave at this very time stay for now, since a checkpoint of it must have them.
         departures.takeDue(start.time() - 1, windows::shed);
@@ -420,7 +421,7 @@ final class ShardRun {
     }
 
     private StepLimits.Limits limitsInParts() {
-        return limiter.limitsAfter(advancedTo, retainedBytes(), false);
+        return limiter.limitsOf(advancedTo, Math.max(advancedTo, parts.time()), retainedBytes(), false);
     }
 
     private void noteMissingLog(Epoch epoch) {
@@ -431,7 +432,7 @@ final class ShardRun {
     private void merge(long end) {
         inbox.drain(end, reader.nextTickIndex(), partial -> {
             mergedThrough = end;
-            windows.merge(end, partial, limiter.limitsAfter(advancedTo, retainedBytes(), true));
+            windows.merge(end, partial, limiter.limitsOf(advancedTo, end, retainedBytes(), true));
         });
     }
 

@@ -2,14 +2,17 @@ package dev.millrace.cluster.shards;
 
 import dev.millrace.cluster.coverage.DivisibleSteps;
 import dev.millrace.cluster.runtime.MemoryAccount;
+import dev.millrace.cluster.ticks.ShardBudget;
 import dev.millrace.cluster.view.Outcome;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.ShardMap;
 import dev.millrace.cluster.view.Submission;
+import dev.millrace.cluster.view.Surge;
 import dev.millrace.engine.Engine;
 import dev.millrace.engine.Outgrowth;
 import dev.millrace.engine.WindowShard;
+import dev.millrace.engine.time.rules.Level10;
 import dev.millrace.records.wire.Bytes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -41,6 +44,7 @@ final class StepLimits {
      * The most that a step may leave, add to that, give, and do for one query.
      *
      * @param mayRetry whether a step that passes them is tried again in another way, before anything is asked of the log
+     * @param surge the height of its {@link Surge}, by which it may add and read so many times as much
      */
     record Limits(
             long stateBytes,
@@ -49,21 +53,56 @@ final class StepLimits {
             long work,
             boolean isFinal,
             boolean hasBystanders,
-            boolean mayRetry) {
+            boolean mayRetry,
+            int surge) {
         /** For an epoch that some replica has closed before. A block and a checkpoint are each one array. */
         static final Limits NONE = new Limits(1 << 30, 1 << 30, 1 << 30, Long.MAX_VALUE, false, false, false);
+
+        Limits(
+                long stateBytes,
+                long growthBytes,
+                long outputBytes,
+                long work,
+                boolean isFinal,
+                boolean hasBystanders,
+                boolean mayRetry) {
+            this(stateBytes, growthBytes, outputBytes, work, isFinal, hasBystanders, mayRetry, 1);
+        }
+
+        /** Whether all that comes of passing them is a split. */
+        boolean onlySplits() {
+            return !isFinal && outputBytes < NONE.outputBytes && !mayRetry;
+        }
+
+        /** Memory does not grow with a surge. Its windows go to disk a piece at a time, so they need room for one more. */
+        Limits inSurge(int height) {
+            return height == 1 || isFinal
+                    ? this
+                    : new Limits(
+                            stateBytes,
+                            growthBytes,
+                            onlySplits() ? 2 * outputBytes : outputBytes,
+                            work == Long.MAX_VALUE ? work : work * height,
+                            false,
+                            hasBystanders,
+                            mayRetry,
+                            height);
+        }
 
         void applyTo(WindowShard windows, long bytesBefore, MemoryAccount.Share room) {
             // Folds are given up until a quarter of the limit is free, which should not take those that were there
             // before.
-            long mayAdd = bytesBefore / 3 + growthBytes;
+            long usualBytes = Math.min(stateBytes, bytesBefore + bytesBefore / 3 + growthBytes * surge);
             if (hasBystanders && !isFinal) {
                 // Founding shards all step at once and must not wait, so they shed what the room has no place for.
                 long freeBytes = room.limitBytes() - room.usedBytes();
-                mayAdd = Math.min(mayAdd, Math.max(freeBytes, growthBytes) / STEPS_AT_ONCE);
+                long mostBytes = Math.min(stateBytes, bytesBefore + Math.max(freeBytes, growthBytes) / STEPS_AT_ONCE);
+                windows.limitTo(Math.min(usualBytes, mostBytes), outputBytes);
+                windows.spareSmallFolds(new ShardBudget(1, room.limitBytes()).smallStateBytes() * surge, mostBytes);
+            } else {
+                windows.limitTo(usualBytes, outputBytes);
             }
-            windows.limitTo(Math.min(stateBytes, bytesBefore + mayAdd), outputBytes);
-            windows.countReadingsAsOutput(hasBystanders && !isFinal);
+            windows.countReadingsAsOutput(hasBystanders && !isFinal, surge);
         }
     }
 
@@ -80,6 +119,7 @@ final class StepLimits {
     private final ShardMap map;
     private final Runnable restart;
     private final Leeway leeway;
+    private final Surges surges;
     private final Deque<Lapse> lapses = new ArrayDeque<>();
     private final List<Runnable> held = new ArrayList<>();
     private boolean divisible = true;
@@ -88,10 +128,11 @@ final class StepLimits {
     private long askAt;
 
     /** {@code restart} begins the run again from its checkpoint. */
-    StepLimits(ShardId shard, ShardContext context, Leeway leeway, Runnable restart) {
+    StepLimits(ShardId shard, ShardContext context, Leeway leeway, Surges surges, Runnable restart) {
         this.shard = shard;
         this.context = context;
         this.leeway = leeway;
+        this.surges = surges;
         this.restart = restart;
         map = context.view().shardMap();
     }
@@ -105,7 +146,16 @@ final class StepLimits {
     }
 
     /** @param takesWhole whether the step merges an epoch's partials */
-    Limits limitsAfter(long from, long heldBytes, boolean takesWhole) {
+    Limits limitsOf(long from, long to, long heldBytes, boolean takesWhole) {
+        int height = surges.heightIn(from, to);
+        boolean allowsSurge = height > 1
+                && shard.lane().hasWindows()
+                && leeway.allowsSurges(from)
+                && context.view().follows(Level10.SURGES_SPLIT_NO_SHARD);
+        return usualLimits(from, heldBytes, takesWhole).inSurge(allowsSurge ? height : 1);
+    }
+
+    private Limits usualLimits(long from, long heldBytes, boolean takesWhole) {
         boolean isFinal = !divisible || leeway.isRelaxed(from) || !map.canSplit(shard, from + 1);
         if (from < Math.max(1, isFinal ? owedThrough() : map.floorOf(shard))) {
             return limitsOfAReplay(from, heldBytes, takesWhole);
@@ -239,11 +289,15 @@ final class StepLimits {
         List<Bytes> bounds = folds.size() == 1 ? folds.get(0).keyBounds() : List.of();
         long epochEnd = shard.lane().epochEnd(lapse.from());
         long knownChange = map.changedAt();
+        // Each fork reads the stream again, so small folds share one for as long as it has room.
+        long forks = loads.stream().filter(load -> load.amount() > pieceBytes / 16).count()
+                + 1
+                + 2 * loads.stream().mapToLong(Submission.Load::amount).sum() / pieceBytes;
         asking = true;
         context.ticks()
                 .submit(
                         new Submission.Outgrown(shard, epochEnd, pieceBytes, 0, lapse.atLimit(), loads, bounds)
-                                .condensed(),
+                                .condensed(forks),
                         outcome -> {
                             asking = false;
                             askAt = context.view().time() + ASK_GAP_MS;

@@ -79,6 +79,7 @@ final class TickReader {
             Inbox inbox,
             Windows windows,
             Departures departures,
+            Surges surges,
             Runnable resume) {
         this.shard = shard;
         this.inbox = inbox;
@@ -99,7 +100,7 @@ final class TickReader {
         editions = editionStarts.keySet();
         Backfill backfill = ticks.view().backfills().of(shard);
         past = backfill == null ? null : new PastTicks(shard, backfill, start.time(), ticks.view(), windows);
-        streams = new FollowedStreams(shard, ticks.view(), windows, start.time());
+        streams = new FollowedStreams(shard, ticks.view(), windows, surges, start.time());
         for (QueryInfo query : map.queriesByStartOf(shard)) {
             if (query.registration().startsAt() <= start.time()
                     && start.time() < namedUntil(shard, query, ticks.view())) {
@@ -315,11 +316,11 @@ final class TickReader {
                 Gap missing = new Gap(lost.since(), tick.time());
                 inbox.expectNothingFor(past == null ? missing : past.fromFirstStart(missing));
             } else if (change instanceof Change.WatermarkHeld held) {
-                windows.hold(held.streamId(), held.hold());
+                streams.hold(held.streamId(), held.hold());
             } else if (change instanceof Change.WindowsMarked marked) {
                 windows.markOpenWindows(marked);
             } else if (change instanceof Change.WatermarkMoved moved && followsMoves(moved.streamId())) {
-                windows.moveWatermark(moved);
+                streams.move(moved);
             } else if (change instanceof Change.TimersMarked marked) {
                 windows.markTimers(marked.streamId(), marked.spell());
             } else if (change instanceof Change.WindowsLost lost) {

@@ -442,7 +442,7 @@ final class Windows {
             report(to, ResultBlock.EMPTY);
             return;
         }
-        StepLimits.Limits applied = limiter.limitsAfter(from, retainedBytes, wholeRows > 0);
+        StepLimits.Limits applied = limiter.limitsOf(from, to, retainedBytes, wholeRows > 0);
         boolean closesEpoch = id.lane().epochStart(to) > from;
         boolean isBrief = isBriefAdvance(to);
         changedSinceAdvance = false;
@@ -459,7 +459,7 @@ final class Windows {
                     chargeState();
                     settledBytes = retainedBytes;
                     outgrown.addAll(shard.takeOutgrown());
-                    Spill spill = spills.endStep(to, results, !outgrown.isEmpty());
+                    Spill spill = spills.endStep(to, results, !outgrown.isEmpty() && !applied.onlySplits());
                     List<Outgrowth> givenUp = List.copyOf(outgrown);
                     outgrown.clear();
                     return new Advanced(
@@ -676,7 +676,7 @@ final class Windows {
     private void limit(StepLimits.Limits limits, long to) {
         limits.applyTo(shard, settledBytes, room);
         // A shard that is held to a piece is split instead, which spreads the work.
-        boolean maySpill = id.isForked() && limits.outputBytes() > pieceBytes;
+        boolean maySpill = (id.isForked() || limits.surge() > 1) && limits.outputBytes() > pieceBytes;
         shard.spillTo(maySpill ? pieceBytes : Long.MAX_VALUE, part -> spills.add(handovers.trim(part)));
         shard.limitWork(limits.work(), queryId -> closed || departures.isAbandoned(queryId, to));
     }

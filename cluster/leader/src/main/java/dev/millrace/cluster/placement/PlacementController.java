@@ -12,6 +12,7 @@ import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.ShardMap;
 import dev.millrace.cluster.view.Stay;
 import dev.millrace.cluster.view.Submission;
+import dev.millrace.cluster.view.Surge;
 import dev.millrace.engine.FoldCost;
 import dev.millrace.engine.time.rules.Level8;
 import dev.millrace.records.wire.Bytes;
@@ -145,6 +146,8 @@ public final class PlacementController {
         ShardBudget budget = new ShardBudget(workBudget, usage.roomBytes());
         long floor = map.floorOf(shard);
         List<FoldCost> folds = usage.folds().stream()
+                .filter(budget::isLarge)
+                .map(fold -> withoutHolds(fold, usage.through()))
                 .filter(fold -> budget.isLarge(fold) && map.foldsAnyAfter(shard, fold.queryIds(), floor))
                 .toList();
         long weight = folds.stream().mapToLong(budget::weigh).sum();
@@ -163,6 +166,13 @@ public final class PlacementController {
                 .toList();
         orders.split(new Submission.Outgrown(shard, shard.lane().epochEnd(floor), ShardBudget.WHOLE, loads, bounds));
         return Math.max(bounds.size(), folds.size() - 1);
+    }
+
+    /** What it would cost if its windows had closed one by one. */
+    private FoldCost withoutHolds(FoldCost fold, long through) {
+        QueryInfo query = fold.queryIds().length == 0 ? null : view.catalog().query(fold.queryIds()[0]);
+        int height = query == null ? 1 : Surge.heightOfHolds(query, through, view);
+        return new FoldCost(fold.queryIds(), fold.stateBytes() / height, fold.work() / height, fold.outputBytes() / height);
     }
 
     private void reviewQueries(NodeReport.ShardProgress progress, Orders orders) {

@@ -24,6 +24,11 @@ public record ShardBudget(long work, long roomBytes) {
         return Math.max(1, Math.min(MOST_STATE_BYTES, roomBytes / 16));
     }
 
+    /** A fold with no more state than this is not {@linkplain #isLarge large} for it. */
+    public long smallStateBytes() {
+        return stateBytes() / 16;
+    }
+
     /** Forks wait from here on, which leaves the rest to the founding shards. */
     public boolean isFullWith(long usedBytes) {
         return spareBytes(usedBytes) < 0;

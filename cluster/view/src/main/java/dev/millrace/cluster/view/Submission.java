@@ -211,11 +211,16 @@ public sealed interface Submission
          * loads into a few. Those split further by themselves.
          */
         public Outgrown condensed() {
+            return condensed(MOST_FORKS_AT_ONCE);
+        }
+
+        /** The same, into no more than so many. */
+        public Outgrown condensed(long mostForks) {
             if (shard.isForked() || atLimit) {
                 List<Load> costliest = loads.subList(0, Math.min(loads.size(), MOST_LOADS));
                 return new Outgrown(shard, epochEnd, budget, mayStay, atLimit, costliest, keyBounds);
             }
-            int forks = Math.min(loads.size(), MOST_FORKS_AT_ONCE);
+            int forks = (int) Math.min(loads.size(), Math.min(mostForks, MOST_FORKS_AT_ONCE));
             List<Load> groups = IntStream.range(0, forks)
                     .mapToObj(fork -> Load.together(
                             loads.subList(fork * loads.size() / forks, (fork + 1) * loads.size() / forks)))

@@ -21,7 +21,8 @@ public enum Level10 implements NewRule {
     TABLES_KEEP_COLUMNS_THAT_ARE_LEFT_OUT,
     UNUSED_TABLES_ARE_NOTED,
     WITNESSED_LOSSES_REACH_THEIR_PROOF,
-    FORKS_BOUND_THEIR_STREAMS;
+    FORKS_BOUND_THEIR_STREAMS,
+    SURGES_SPLIT_NO_SHARD;
 
     @Override
     public Edition edition() {
