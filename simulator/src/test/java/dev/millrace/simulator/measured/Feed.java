@@ -60,6 +60,7 @@ final class Feed {
     private long unbrokenAt;
 
     private LongSupplier values;
+    private int straysMs;
     private long nextNumber;
     private long replayedTo = ReportedTimeFaultsTest.HISTORY;
 
@@ -74,6 +75,12 @@ final class Feed {
     /** Each row's {@code v} is then its own. */
     Feed numberingRows() {
         values = new AtomicLong()::getAndIncrement;
+        return this;
+    }
+
+    /** Its clocks that are ahead are then so by up to this much, and none by years. */
+    Feed strayingBy(int ms) {
+        straysMs = ms;
         return this;
     }
 
@@ -118,8 +125,8 @@ final class Feed {
         long now = followsData ? replayedTo : fleet.world().wallMs();
         Long ts = switch (dice.between(0, 60)) {
             case 0 -> null;
-            case 1 -> now + YEAR_MS;
-            case 2 -> now + 100 * YEAR_MS;
+            case 1 -> now + (straysMs > 0 ? dice.between(0, straysMs) : YEAR_MS);
+            case 2 -> now + (straysMs > 0 ? straysMs : 100 * YEAR_MS);
             case 3 -> now - YEAR_MS;
             default -> now + dice.between(-1_000, 300);
         };

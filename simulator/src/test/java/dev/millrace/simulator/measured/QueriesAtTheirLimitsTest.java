@@ -19,7 +19,6 @@ import org.junit.jupiter.api.Test;
 final class QueriesAtTheirLimitsTest {
     private Desk desk;
 
-    @KnownBug(value = "XY1", shows = "is still in a fork")
     @Test
     void oneThatAStallHasSplitOffRejoins() {
         begin(

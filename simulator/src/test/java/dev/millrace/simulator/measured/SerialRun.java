@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class SerialRun {
     static final long DELAY_MS = 700;
     static final long JUMP_MS = 5_000;
-    private static final long AHEAD_MS = 60_000;
+    static final long AHEAD_MS = 60_000;
 
     record Reading(@Nullable Long ts, long key, long value) {}
 
@@ -50,6 +50,7 @@ final class SerialRun {
     record Result(long start, long end, boolean partial, List<Long> values) {}
 
     private final boolean followsData;
+    private final long aheadMs;
     final List<Sent> log;
     private final NavigableMap<Long, Long> holds;
 
@@ -62,6 +63,11 @@ final class SerialRun {
 
     /** The holds are the end of each, by its start. */
     SerialRun(boolean followsData, List<Sent> requests, NavigableMap<Long, Long> holds) {
+        this(followsData, requests, holds, AHEAD_MS);
+    }
+
+    SerialRun(boolean followsData, List<Sent> requests, NavigableMap<Long, Long> holds, long aheadMs) {
+        this.aheadMs = aheadMs;
         this.holds = holds;
         this.followsData = followsData;
         log = requests.stream()
@@ -179,7 +185,7 @@ final class SerialRun {
 
     private boolean isLeftOut(Reading row, long acceptedAt, Query query) {
         return row.ts == null
-                || row.ts > acceptedAt + AHEAD_MS
+                || row.ts > acceptedAt + aheadMs
                 || Objects.requireNonNullElse(query.windows.under, query.windows)
                         .endsHolding(row.ts)
                         .anyMatch(end -> end <= watermarkAt(acceptedAt));
@@ -202,7 +208,7 @@ final class SerialRun {
     }
 
     boolean isLate(Reading row, long acceptedAt) {
-        return row.ts == null || row.ts < watermarkAt(acceptedAt) || row.ts > acceptedAt + AHEAD_MS;
+        return row.ts == null || row.ts < watermarkAt(acceptedAt) || row.ts > acceptedAt + aheadMs;
     }
 
     /**
@@ -215,7 +221,7 @@ final class SerialRun {
             long acceptedAt = sent.ack.acceptedAt();
             List<Long> stamps = sent.rows.stream()
                     .map(Reading::ts)
-                    .filter(ts -> ts != null && ts <= acceptedAt + AHEAD_MS)
+                    .filter(ts -> ts != null && ts <= acceptedAt + aheadMs)
                     .sorted()
                     .toList();
             if (stamps.isEmpty()) {

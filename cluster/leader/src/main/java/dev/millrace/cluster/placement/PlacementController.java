@@ -10,7 +10,6 @@ import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.Redundancy;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.ShardMap;
-import dev.millrace.cluster.view.Stay;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.cluster.view.Surge;
 import dev.millrace.engine.FoldCost;
@@ -32,11 +31,6 @@ public final class PlacementController {
     /** With more, a split for work would only share out the same cores again. */
     private static final int MOST_REPLICAS_PER_CORE = 2;
 
-    /** Storms come back, and each way out of a founding shard disturbs its other queries. */
-    private static final long LONGEST_CALM_MS = 60_000;
-
-    private static final long SHORTEST_CALM_MS = 2000;
-
     /** After its DROP, a query's shard has this long to give the last windows if it cannot keep up. */
     private static final long SHORTEST_GRACE_MS = 2000;
 
@@ -52,6 +46,7 @@ public final class PlacementController {
     private final Backlogs backlogs;
     private final DiskHogs diskHogs;
     private final StuckForks stuck;
+    private final Rejoining rejoining;
     private List<String> awaitingRoom = List.of();
 
     /** Shards leave a node that is {@code evicted} for being slow. */
@@ -65,6 +60,7 @@ public final class PlacementController {
         backlogs = new Backlogs(view, evidence);
         diskHogs = new DiskHogs(view, evidence);
         stuck = new StuckForks(view, evidence);
+        rejoining = new Rejoining(view, evidence, workBudget);
     }
 
     /**
@@ -182,21 +178,20 @@ public final class PlacementController {
         if (progress.usage().calmMs() == 0 && !view.catalog().understudies().isEmpty()) {
             withdrawMovesFrom(shard, through, orders);
         }
-        if (!isLate && progress.usage().calmMs() < SHORTEST_CALM_MS) {
+        rejoining.review(progress, orders);
+        if (!isLate) {
             return;
         }
         for (QueryInfo query : map.queriesOf(shard)) {
             if (map.foldsUntil(shard, query) <= through) {
                 continue;
             }
-            if (isLate && wasDroppedAgo(query, laggards.includes(shard) ? SHORTEST_GRACE_MS : LONGEST_GRACE_MS)) {
+            if (wasDroppedAgo(query, laggards.includes(shard) ? SHORTEST_GRACE_MS : LONGEST_GRACE_MS)) {
                 if (map.givenThrough(query).orElse(Long.MAX_VALUE) < map.foldsUntil(shard, query)
                         && (isLarge(query, progress.usage())
                                 || laggards.isFarFrom(shard, map.foldsUntil(shard, query)))) {
                     orders.giveUp(query.id(), "it was dropped while it was behind, and its last windows were given up");
                 }
-            } else if (!isLate && map.keysOf(shard).from().length() == 0 && mayRejoin(query, shard)) {
-                orders.rejoin(query.id());
             }
         }
     }
@@ -234,31 +229,6 @@ public final class PlacementController {
                         .findFirst()
                         .orElse(query);
         return last.ending() == QueryInfo.Ending.DROPPED && last.endsAt() < view.time() - agoMs;
-    }
-
-    /** No understudy could rebuild an alarm's keys, or see the rows on measured time that were stamped ahead. */
-    private boolean mayRejoin(QueryInfo query, ShardId shard) {
-        if (map.foldsUntil(shard, query) != Long.MAX_VALUE
-                || query.registration().keepsKeys()
-                || query.measured() != null
-                || view.catalog().understudy(query.name()) != null) {
-            return false;
-        }
-        // A budget far below the default is there to keep shards splitting, so they rejoin sooner too.
-        long calmMs = Math.max(SHORTEST_CALM_MS, Math.min(LONGEST_CALM_MS, workBudget / 5)) + query.sizeMs();
-        long weight = 0;
-        for (Stay stay : map.at(query, Stay.STILL_THERE)) {
-            List<NodeReport.ShardProgress> standings = evidence.standings(stay.shard(), view);
-            NodeReport.Usage usage =
-                    standings.isEmpty() ? null : standings.get(0).usage();
-            if (usage == null || usage.calmMs() < calmMs) {
-                return false;
-            }
-            weight += usage.folds().stream()
-                    .mapToLong(new ShardBudget(workBudget, usage.roomBytes())::weigh)
-                    .sum();
-        }
-        return weight < ShardBudget.WHOLE / 4;
     }
 
     private void reviewStage(Fork fork, Orders orders) {

@@ -22,7 +22,8 @@ public enum Level10 implements NewRule {
     UNUSED_TABLES_ARE_NOTED,
     WITNESSED_LOSSES_REACH_THEIR_PROOF,
     FORKS_BOUND_THEIR_STREAMS,
-    SURGES_SPLIT_NO_SHARD;
+    SURGES_SPLIT_NO_SHARD,
+    MEASURED_AND_LATE_QUERIES_REJOIN;
 
     @Override
     public Edition edition() {

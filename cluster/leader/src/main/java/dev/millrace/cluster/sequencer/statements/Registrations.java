@@ -54,7 +54,7 @@ final class Registrations {
                 : create.onMeasuredTime() ? registry.watermarks().completeFrom(stream, replaces) : time;
         RegisteredQuery registration =
                 register(create, stream, new ShardId(create.lane(), create.partition()), completeFrom);
-        // A query on measured time could never move back: no understudy can see the rows that were stamped ahead.
+        // A query on measured time could not move back from a heavy lane.
         if (!create.onMeasuredTime() && registry.startsHeavy(registration)) {
             Lane lane = create.lane().heavyTwin();
             int partition = (registry.heavy().emptiestShard(lane).partition() + suspects++) % ClusterView.PARTITIONS;

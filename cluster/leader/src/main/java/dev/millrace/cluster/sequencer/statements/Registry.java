@@ -10,6 +10,7 @@ import dev.millrace.cluster.view.Charges;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Definition;
 import dev.millrace.cluster.view.HeavyLane;
+import dev.millrace.cluster.view.MeasuredMove;
 import dev.millrace.cluster.view.Outcome;
 import dev.millrace.cluster.view.Owners;
 import dev.millrace.cluster.view.Premise;
@@ -24,6 +25,7 @@ import dev.millrace.engine.Lane;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.time.Gap;
+import dev.millrace.engine.time.rules.Level10;
 import dev.millrace.engine.time.rules.Level2;
 import dev.millrace.engine.time.rules.Level3;
 import dev.millrace.engine.time.rules.Level7;
@@ -219,11 +221,20 @@ public final class Registry {
                 || view.catalog().understudy(query.name()) != null) {
             return;
         }
+        OptionalLong completeFrom =
+                query.measured() == null ? OptionalLong.of(view.time()) : MeasuredMove.completeFrom(query, view);
+        if (completeFrom.isEmpty() && view.follows(Level10.MEASURED_AND_LATE_QUERIES_REJOIN)) {
+            return;
+        }
         ShardId to = destination.apply(query.registration());
         if (to.lane().isHeavy() && view.heavyLane(to.lane()) == null) {
             make.accept(new Change.HeavyLaneChanged(new HeavyLane(to.lane(), view.time(), view.tickIndex(), 0)));
         }
-        enact(new Change.QueryCreated(query.understudy(nextQueryId, to, view.time())), queryText(query.id()), make);
+        QueryInfo understudy = query.understudy(nextQueryId, to, view.time());
+        enact(
+                new Change.QueryCreated(understudy.completeFrom(completeFrom.orElse(query.completeFrom()))),
+                queryText(query.id()),
+                make);
     }
 
     /** Drops a move's understudy, unless it has taken over or gone meanwhile. */
