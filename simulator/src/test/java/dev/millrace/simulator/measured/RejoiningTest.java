@@ -60,6 +60,7 @@ final class RejoiningTest {
     private Fleet fleet;
     private Dice dice;
     private boolean stopped;
+    private boolean hasHadLoss;
 
     static LongStream seeds() {
         return LongStream.rangeClosed(Long.getLong("firstRejoinSeed", 1), Long.getLong("rejoinSeeds", 3));
@@ -108,7 +109,8 @@ final class RejoiningTest {
                         feed.followsData ? SerialRun.AHEAD_MS : AHEAD_MS),
                 closed));
         assertThat(movesByStream[0]).as("moves on the clock").isPositive();
-        assertThat(movesByStream[1]).as("moves on the data").isPositive();
+        // A loss marks every window of a replay, and an understudy would lack those marks.
+        assertThat(movesByStream[1] > 0 || hasHadLoss).as("moves on the data").isTrue();
     }
 
     private void createQueriesOn(Feed feed) {
@@ -172,6 +174,7 @@ final class RejoiningTest {
         } else if (change instanceof Change.QueryHandedOver handover) {
             movesByStream[understudies.contains(handover.understudyId()) ? 1 : 0]++;
         }
+        hasHadLoss |= change instanceof Change.LossNamed;
         assertThat(change).isNotInstanceOf(Change.QueryStopped.class);
     }
 

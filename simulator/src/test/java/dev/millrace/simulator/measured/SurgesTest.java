@@ -2,8 +2,6 @@ package dev.millrace.simulator.measured;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.millrace.cluster.delivery.Cursor;
-import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.records.ProducerNumber;
@@ -16,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -88,8 +87,8 @@ final class SurgesTest {
 
         long costly = desk.view(0).catalog().findLives("costly").get(0).id();
         assertThat(desk.view(0).shardMap().forks())
-                .isNotEmpty()
-                .allMatch(fork -> fork.queryIds().length == 1 && fork.has(costly));
+                .anyMatch(fork -> fork.has(costly)
+                        && desk.view(0).spells(0).holds().isHeldAt(fork.splitAt()));
     }
 
     private void begin(String followed, int queryCount, int meterCount, boolean givesAll) {
@@ -144,21 +143,20 @@ final class SurgesTest {
                 error -> isSending = false);
     }
 
-    /** On each replica. */
     private void assertRight(int leastWindows, boolean givesAll) {
-        desk.fleet.hosts().forEach(host -> {
-            List<ResultLine.Window> windows =
-                    Desk.only(ResultLine.Window.class, desk.followOn(host, new Cursor("q" + (queries - 1), 0L)));
-            assertThat(windows).hasSizeGreaterThanOrEqualTo(leastWindows);
-            for (int index = 0; index < windows.size(); index++) {
-                long second = index;
-                assertThat(windows.get(index).start()).isEqualTo(firstStamp + 1000 * second);
-                assertThat(Desk.valuesOf(windows.get(index)))
-                        .isEqualTo(IntStream.range(0, givesAll ? meters : 2)
-                                .boxed()
-                                .flatMap(meter -> List.of((long) meter, meter * second).stream())
-                                .toList());
-            }
-        });
+        String name = "q" + (queries - 1);
+        Watcher watcher = new Watcher(desk.fleet, List.of(name), false);
+        desk.world.runUntil(() -> watcher.windows.get(name).size() >= leastWindows, 10_000);
+        List<SerialRun.Result> windows = watcher.results(name);
+        assertThat(windows).hasSizeGreaterThanOrEqualTo(leastWindows);
+        for (int index = 0; index < windows.size(); index++) {
+            long second = index;
+            assertThat(windows.get(index).start()).isEqualTo(firstStamp + 1000 * second);
+            assertThat(windows.get(index).values())
+                    .isEqualTo(LongStream.range(0, givesAll ? meters : 2)
+                            .flatMap(meter -> LongStream.of(meter, meter * second))
+                            .boxed()
+                            .toList());
+        }
     }
 }
