@@ -29,7 +29,7 @@ final class SurgesTest {
     private int sentSeconds;
     private boolean isSending;
 
-    /** With all its rows given, a query's windows of one hold are more than a step may keep in memory. */
+    /** Many small queries, or a few large ones that give all their rows. */
     @ParameterizedTest
     @CsvSource({"accepted_at, 24, 300, false", "ts, 24, 300, false", "accepted_at, 2, 3000, true", "ts, 2, 3000, true"})
     void stallsInARowMakeNoFork(String followed, int queryCount, int meterCount, boolean givesAll) {

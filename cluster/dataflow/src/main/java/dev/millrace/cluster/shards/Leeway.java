@@ -10,7 +10,6 @@ final class Leeway {
     private boolean takesShortSteps;
     private long inPartsThrough;
     private long leastRowsInParts;
-    private long noSurgesThrough;
 
     /** A split was refused, so for a while the shard is not held to the budget. */
     void relax(long from) {
@@ -19,15 +18,6 @@ final class Leeway {
 
     boolean isRelaxed(long from) {
         return from < relaxedThrough;
-    }
-
-    /** The disk had no room for a step's results, so for a while a surge is split off like any other cost. */
-    void allowNoSurges(long from) {
-        noSurgesThrough = from + LASTS_MS;
-    }
-
-    boolean allowsSurges(long from) {
-        return from >= noSurgesThrough;
     }
 
     /** From now on, no step closes two windows of a query that it could close apart. */

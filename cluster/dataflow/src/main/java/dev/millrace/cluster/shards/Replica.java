@@ -495,7 +495,6 @@ final class Replica {
         @Override
         public void failForDisk() {
             if (isCurrent()) {
-                leeway.allowNoSurges(Objects.requireNonNull(run).advancedTo());
                 restartAfter(failedSteps.addForDisk());
             }
         }

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** The results that one run of a shard writes to disk before their step has ended. It is used on the queue of its windows. */
+/** The results that one run of a fork writes to disk before their step has ended. It is used on the queue of its windows. */
 final class Spills {
     /** Breaks off a step whose results have room neither on this disk nor in memory. */
     static final class NoDisk extends RuntimeException {

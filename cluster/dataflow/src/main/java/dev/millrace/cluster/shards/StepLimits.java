@@ -69,24 +69,17 @@ final class StepLimits {
             this(stateBytes, growthBytes, outputBytes, work, isFinal, hasBystanders, mayRetry, 1);
         }
 
-        /** Whether all that comes of passing them is a split. */
-        boolean onlySplits() {
-            return !isFinal && outputBytes < NONE.outputBytes && !mayRetry;
-        }
-
-        /** Memory does not grow with a surge. Its windows go to disk a piece at a time, so they need room for one more. */
-        Limits inSurge(int height) {
-            return height == 1 || isFinal
-                    ? this
-                    : new Limits(
-                            stateBytes,
-                            growthBytes,
-                            onlySplits() ? 2 * outputBytes : outputBytes,
-                            work == Long.MAX_VALUE ? work : work * height,
-                            false,
-                            hasBystanders,
-                            mayRetry,
-                            height);
+        /** For limits whose passing only splits the shard. */
+        Limits inSurge(int height, long mostOutputBytes) {
+            return new Limits(
+                    stateBytes,
+                    growthBytes,
+                    Math.min(outputBytes * height, mostOutputBytes),
+                    work == Long.MAX_VALUE ? work : work * height,
+                    false,
+                    hasBystanders,
+                    false,
+                    height);
         }
 
         void applyTo(WindowShard windows, long bytesBefore, MemoryAccount.Share room) {
@@ -148,18 +141,17 @@ final class StepLimits {
     /** @param takesWhole whether the step merges an epoch's partials */
     Limits limitsOf(long from, long to, long heldBytes, boolean takesWhole) {
         int height = surges.heightIn(from, to);
-        boolean allowsSurge = height > 1
-                && shard.lane().hasWindows()
-                && leeway.allowsSurges(from)
-                && context.view().follows(Level10.SURGES_SPLIT_NO_SHARD);
-        return usualLimits(from, heldBytes, takesWhole).inSurge(allowsSurge ? height : 1);
-    }
-
-    private Limits usualLimits(long from, long heldBytes, boolean takesWhole) {
         boolean isFinal = !divisible || leeway.isRelaxed(from) || !map.canSplit(shard, from + 1);
         if (from < Math.max(1, isFinal ? owedThrough() : map.floorOf(shard))) {
             return limitsOfAReplay(from, heldBytes, takesWhole);
         }
+        Limits usual = usualLimits(from, heldBytes, isFinal);
+        return height > 1 && !isFinal && shard.lane().hasWindows() && context.view().follows(Level10.SURGES_SPLIT_NO_SHARD)
+                ? usual.inSurge(height, context.environment().memory().surgePieceBytes())
+                : usual;
+    }
+
+    private Limits usualLimits(long from, long heldBytes, boolean isFinal) {
         MemoryAccount memory = context.environment().memory();
         long stateBytes = memory.indivisibleStateBytes();
         if (!shard.isForked()) {

@@ -459,7 +459,7 @@ final class Windows {
                     chargeState();
                     settledBytes = retainedBytes;
                     outgrown.addAll(shard.takeOutgrown());
-                    Spill spill = spills.endStep(to, results, !outgrown.isEmpty() && !applied.onlySplits());
+                    Spill spill = spills.endStep(to, results, !outgrown.isEmpty());
                     List<Outgrowth> givenUp = List.copyOf(outgrown);
                     outgrown.clear();
                     return new Advanced(
@@ -676,7 +676,7 @@ final class Windows {
     private void limit(StepLimits.Limits limits, long to) {
         limits.applyTo(shard, settledBytes, room);
         // A shard that is held to a piece is split instead, which spreads the work.
-        boolean maySpill = (id.isForked() || limits.surge() > 1) && limits.outputBytes() > pieceBytes;
+        boolean maySpill = id.isForked() && limits.surge() == 1 && limits.outputBytes() > pieceBytes;
         shard.spillTo(maySpill ? pieceBytes : Long.MAX_VALUE, part -> spills.add(handovers.trim(part)));
         shard.limitWork(limits.work(), queryId -> closed || departures.isAbandoned(queryId, to));
     }

@@ -92,6 +92,12 @@ public final class MemoryAccount {
         return Math.min(LARGEST_PIECE_BYTES, share(MemoryUse.INBOXES).limitBytes() / PIECES_IN_INBOXES);
     }
 
+    /** The same for the results of a step that catches up on several seconds. Every shard may have one at once. */
+    public long surgePieceBytes() {
+        long mostBytes = 2 * share(MemoryUse.INBOXES).limitBytes() / PIECES_IN_INBOXES;
+        return Math.max(pieceBytes(), Math.min(indivisiblePieceBytes, mostBytes));
+    }
+
     /** What a piece that cannot be split may take. Past this, it is tried again by itself. */
     public long indivisiblePieceBytes() {
         return indivisiblePieceBytes;
