@@ -133,7 +133,8 @@ final class RejoiningTest {
     }
 
     private void create(String name, String select, long leastKey, Windows windows) {
-        long startsAt = define("CREATE QUERY %s AS %s; CREATE QUERY %s AS %s".formatted(name, select, name + STAYS, select));
+        long startsAt =
+                define("CREATE QUERY %s AS %s; CREATE QUERY %s AS %s".formatted(name, select, name + STAYS, select));
         queries.put(name, new Query(leastKey, windows, startsAt, Long.MAX_VALUE));
         queries.put(name + STAYS, new Query(leastKey, windows, startsAt, Long.MAX_VALUE));
     }
@@ -201,7 +202,9 @@ final class RejoiningTest {
                                 .toList());
             });
             if (!name.endsWith(STAYS)) {
-                assertThat(markedEnds(last, name)).as("the marks of %s", name).isEqualTo(markedEnds(last, name + STAYS));
+                assertThat(markedEnds(last, name))
+                        .as("the marks of %s", name)
+                        .isEqualTo(markedEnds(last, name + STAYS));
             }
         });
     }

@@ -87,8 +87,8 @@ final class SurgesTest {
 
         long costly = desk.view(0).catalog().findLives("costly").get(0).id();
         assertThat(desk.view(0).shardMap().forks())
-                .anyMatch(fork -> fork.has(costly)
-                        && desk.view(0).spells(0).holds().isHeldAt(fork.splitAt()));
+                .anyMatch(fork ->
+                        fork.has(costly) && desk.view(0).spells(0).holds().isHeldAt(fork.splitAt()));
     }
 
     private void begin(String followed, int queryCount, int meterCount, boolean givesAll) {
@@ -103,9 +103,12 @@ final class SurgesTest {
                                         + " FROM TUMBLE(s, ts, INTERVAL '1' SECOND) WHERE feeder = " + feeder
                                         + " GROUP BY window_end, meter" + (givesAll ? ";" : " HAVING meter < 2;"))
                                 .collect(Collectors.joining()));
-        TickWatcher.start(desk.fleet, tick -> tick.changes().stream()
-                .filter(Change.ShardSplit.class::isInstance)
-                .forEach(split -> forks.add(((Change.ShardSplit) split).child().shard())));
+        TickWatcher.start(
+                desk.fleet,
+                tick -> tick.changes().stream()
+                        .filter(Change.ShardSplit.class::isInstance)
+                        .forEach(split ->
+                                forks.add(((Change.ShardSplit) split).child().shard())));
         desk.world.runFor(2_000);
         firstStamp = desk.now() / 1000 * 1000;
     }
@@ -128,8 +131,8 @@ final class SurgesTest {
         isSending = true;
         long second = sentSeconds;
         String csv = IntStream.range(0, queries * meters)
-                .mapToObj(row ->
-                        firstStamp + 1000 * second + "," + row / meters + "," + row % meters + "," + row % meters * second)
+                .mapToObj(row -> firstStamp + 1000 * second + "," + row / meters + "," + row % meters + ","
+                        + row % meters * second)
                 .collect(Collectors.joining("\n", "ts,feeder,meter,w\n", "\n"));
         Bytes body = Bytes.of(csv.getBytes(StandardCharsets.UTF_8));
         desk.fleet.call(

@@ -42,9 +42,7 @@ final class FollowedStreams {
     void follow(int streamId, long from) {
         if (streamIds.add(streamId)) {
             Spells spells = view.spells(streamId);
-            spells.holds().all().stream()
-                    .filter(hold -> hold.until() >= from)
-                    .forEach(hold -> hold(streamId, hold));
+            spells.holds().all().stream().filter(hold -> hold.until() >= from).forEach(hold -> hold(streamId, hold));
             spells.markedTimers().stream()
                     .filter(spell -> spell.until() >= from)
                     .forEach(spell -> windows.markTimers(streamId, spell));

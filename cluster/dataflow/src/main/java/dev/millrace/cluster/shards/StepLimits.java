@@ -146,7 +146,10 @@ final class StepLimits {
             return limitsOfAReplay(from, heldBytes, takesWhole);
         }
         Limits usual = usualLimits(from, heldBytes, isFinal);
-        return height > 1 && !isFinal && shard.lane().hasWindows() && context.view().follows(Level10.SURGES_SPLIT_NO_SHARD)
+        return height > 1
+                        && !isFinal
+                        && shard.lane().hasWindows()
+                        && context.view().follows(Level10.SURGES_SPLIT_NO_SHARD)
                 ? usual.inSurge(height, context.environment().memory().surgePieceBytes())
                 : usual;
     }
@@ -282,9 +285,10 @@ final class StepLimits {
         long epochEnd = shard.lane().epochEnd(lapse.from());
         long knownChange = map.changedAt();
         // Each fork reads the stream again, so small folds share one for as long as it has room.
-        long forks = loads.stream().filter(load -> load.amount() > pieceBytes / 16).count()
-                + 1
-                + 2 * loads.stream().mapToLong(Submission.Load::amount).sum() / pieceBytes;
+        long forks =
+                loads.stream().filter(load -> load.amount() > pieceBytes / 16).count()
+                        + 1
+                        + 2 * loads.stream().mapToLong(Submission.Load::amount).sum() / pieceBytes;
         asking = true;
         context.ticks()
                 .submit(

@@ -168,7 +168,8 @@ public final class PlacementController {
     private FoldCost withoutHolds(FoldCost fold, long through) {
         QueryInfo query = fold.queryIds().length == 0 ? null : view.catalog().query(fold.queryIds()[0]);
         int height = query == null ? 1 : Surge.heightOfHolds(query, through, view);
-        return new FoldCost(fold.queryIds(), fold.stateBytes() / height, fold.work() / height, fold.outputBytes() / height);
+        return new FoldCost(
+                fold.queryIds(), fold.stateBytes() / height, fold.work() / height, fold.outputBytes() / height);
     }
 
     private void reviewQueries(NodeReport.ShardProgress progress, Orders orders) {
