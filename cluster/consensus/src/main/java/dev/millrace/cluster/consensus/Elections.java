@@ -165,9 +165,11 @@ final class Elections {
         if (raft.preCandidateState() != null
                 && clock.nowMs() >= quietUntilMs
                 && raft.role() == RaftRole.FOLLOWER
+                && node.isLeaderHeartbeatTimeoutElapsed()
                 && wins(validBallots(trialVotes))
                 && !leaps(validBallots(trialVotes))) {
-            node.toCandidate(true);
+            // The new term ends the old leader's in any case. Voters that stood by it now would only leave nobody leading.
+            node.toCandidate(false);
             noticeTerm();
             int ownTerm = term;
             // A lone voter hears no votes, and its own counts once it is durable.

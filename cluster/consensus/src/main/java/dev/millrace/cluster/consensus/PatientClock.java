@@ -4,10 +4,12 @@ import dev.millrace.cluster.runtime.Clock;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The time by which a voter judges silence. It cuts short this node's own stalls, and slows down after stalls
- * on either side, or while elections keep failing, so that every timeout backs off together.
+ * on either side, or while elections keep failing, so that every timeout backs off together. While the voter follows a leader, it is also slow
+ * enough to outlast the {@link CommonStalls}.
  */
 final class PatientClock extends java.time.Clock {
     /** The library's timeouts are whole seconds, so it sees this many of its milliseconds in each of ours. */
@@ -38,7 +40,15 @@ final class PatientClock extends java.time.Clock {
     private static final long ORIGIN_MICROS = 1_000_000_000;
 
     private final Clock steady;
+    private final CommonStalls commonStalls = new CommonStalls();
     private long readAtMicros;
+
+    /** The time that has passed, less this node's own stalls. */
+    private long awakeMicros;
+
+    private long awakeAtLeaderHeardMicros;
+    private @Nullable String heardLeader;
+    private double patience = 1;
     private long nowMicros = ORIGIN_MICROS;
     private int slowdown = SLOWDOWN_AT_START;
     private long troubledAtMicros;
@@ -67,19 +77,50 @@ final class PatientClock extends java.time.Clock {
             wariness = 1;
         }
         noteStall(gapMicros);
-        nowMicros += (long) (Math.min(gapMicros, STALL_MICROS) / Math.max(slowdown, wariness));
+        if (gapMicros > STALL_MICROS) {
+            commonStalls.addOwn(gapMicros / 1_000, realMicros / 1_000);
+        }
+        long countedMicros = Math.min(gapMicros, STALL_MICROS);
+        awakeMicros += countedMicros;
+        nowMicros += (long) (countedMicros / Math.max(slowdown, Math.max(wariness, patience)));
         if (slowdown > 1 && realMicros - troubledAtMicros > CALM_MICROS) {
             slowDownTo(slowdown / 2);
         }
     }
 
     /** The silence before this is a stall of the leader's, unless an election ended it. */
-    void onLeaderHeard() {
+    void onLeaderHeard(String leader) {
         advance();
+        if (leader.equals(heardLeader)) {
+            commonStalls.addLeaders(leader, (awakeMicros - awakeAtLeaderHeardMicros) / 1_000, readAtMicros / 1_000);
+        }
+        heardLeader = leader;
+        awakeAtLeaderHeardMicros = awakeMicros;
         if (leaderHeardAtMicros > electedAtMicros) {
             noteStall(readAtMicros - leaderHeardAtMicros);
         }
         leaderHeardAtMicros = readAtMicros;
+    }
+
+    /** For each beat. */
+    void onBeat(boolean followsALeader) {
+        advance();
+        long stallMicros = followsALeader ? 1_000 * commonStalls.longestMs(readAtMicros / 1_000) : 0;
+        patience = (double) stallMicros / HARMLESS_STALL_MICROS;
+    }
+
+    /** This voter has given the leader up. Run the result if that node turns out to be alive. */
+    Runnable onLeaderGivenUp(String leader) {
+        long silentFromMicros = awakeAtLeaderHeardMicros;
+        boolean wasHeard = leader.equals(heardLeader);
+        heardLeader = null;
+        patience = 1;
+        return () -> {
+            advance();
+            if (wasHeard) {
+                commonStalls.addLeaders(leader, (awakeMicros - silentFromMicros) / 1_000, readAtMicros / 1_000);
+            }
+        };
     }
 
     /** In real time. */

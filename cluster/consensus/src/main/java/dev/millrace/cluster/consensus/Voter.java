@@ -257,7 +257,7 @@ final class Voter {
         RaftEnvelope.Body body = envelope.body();
         if (body instanceof RaftEnvelope.Append append) {
             if (from.equals(raft().leader())) {
-                clock.onLeaderHeard();
+                clock.onLeaderHeard(from.address());
                 append.entries().forEach(entry -> clock.onCommand(entry.approximateBytes()));
             } else if (term < raft().term()) {
                 clock.onNeedlessElection();
@@ -285,9 +285,20 @@ final class Voter {
     private void noticeLeader() {
         String leader = leader();
         if (!Objects.equals(leader, announcedLeader)) {
+            listenForReturn(announcedLeader);
             announcedLeader = leader;
             vacancy.onLeader(leader);
             host.state().onLeaderChanged();
+        }
+    }
+
+    /** How long a leader that was given up stays silent shows whether to wait longer next time. */
+    private void listenForReturn(@Nullable String former) {
+        if (former != null && !former.equals(seat.address())) {
+            Runnable onReturn = clock.onLeaderGivenUp(former);
+            if (clock.leaderSilenceMs() >= LEADER_TIMEOUT_MS) {
+                host.messenger().probe(former, CommonStalls.LONGEST_MS, onReturn, () -> {});
+            }
         }
     }
 
@@ -320,7 +331,7 @@ final class Voter {
 
     private void beat() {
         Invariants.check(!RaftNodeStatus.isTerminal(node.getStatus()), "Raft is running");
-        clock.advance();
+        clock.onBeat(raft().leader() != null && !seat.equals(raft().leader()));
         introduceIfDue();
         if (leadership != null && leadership.isCurrent()) {
             leadership.onBeat();
@@ -355,7 +366,7 @@ final class Voter {
         } else if (beatsWithLeaderOverdue++ > 0 && host.environment().network().isRefusedBy(leader)) {
             clock.skip(LEADER_TIMEOUT_MS);
             vacancy.onRefusal();
-        } else if (clock.leaderSilenceMs() < 2 * LEADER_TIMEOUT_MS) {
+        } else if (clock.leaderSilenceMs() < 2 * LEADER_TIMEOUT_MS || beats % (BEAT_MS / QUICK_BEAT_MS) == 0) {
             host.messenger().probe(leader, LEADER_TIMEOUT_MS, () -> {}, () -> {});
         }
     }

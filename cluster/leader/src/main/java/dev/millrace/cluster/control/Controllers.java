@@ -79,8 +79,8 @@ public final class Controllers implements Control {
 
         placement = new PlacementController(view, reports, health::isLastinglySlow, shardBudget);
         reducers = new ReducerChoice(view, reports, dealsEverything);
-        voters = new VoterChoice(view, reports, health::isLastinglySlow);
-        lead = new LeadChoice(view, reports, new Races(view.topology(), messenger.headway()));
+        voters = new VoterChoice(messenger.address(), view, reports, health::isLastinglySlow);
+        lead = new LeadChoice(messenger.address(), view, reports, new Races(view.topology(), messenger.headway()));
         farewells = new Farewells(view, messenger);
         statements = new StatementGate(view, reports, clock);
         reviewAtMs = clock.steadyMs();
@@ -91,6 +91,7 @@ public final class Controllers implements Control {
         messenger.on(LeadersReport.class, (from, own) -> {
             reports.add(own.report());
             progress.onLeadersReport(own.report());
+            lead.onLeadersReport(own.report());
         });
     }
 
@@ -233,11 +234,6 @@ public final class Controllers implements Control {
 
     @Override
     public void reviewLead(Consensus raft) {
-        List<String> quicker = lead.quickerThan(messenger.address());
-        List<String> better = quicker.isEmpty() ? health.betterLeadersThan(messenger.address()) : quicker;
-        if (!better.isEmpty()) {
-            raft.handOver(
-                    better::contains, quicker.isEmpty() ? "this node is degraded" : "this node's host is losing time");
-        }
+        lead.review(raft);
     }
 }

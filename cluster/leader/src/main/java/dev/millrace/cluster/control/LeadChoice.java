@@ -1,15 +1,29 @@
 package dev.millrace.cluster.control;
 
+import dev.millrace.cluster.consensus.Consensus;
+import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Patience;
 import dev.millrace.cluster.view.Races;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Passes the lead on when the leader's host is losing time. It is the one step that no race can go round, and such a spell is often over
- * before {@link NodeHealth} would call the node slow.
+ * The one rule by which a leader passes the lead on for being slow. A change stops the ticks too, so it must help, and it does only if the
+ * leader is alone in its trouble:
+ *
+ * <ol>
+ *   <li>Most voters are far quicker now, by reports that are newer than the trouble.
+ *   <li>Half of the others have been far quicker all along. Otherwise hosts merely take turns.
+ *   <li>The trouble did not come with the lead.
+ * </ol>
+ *
+ * <p>See journal/steady-lead.md.
  */
 final class LeadChoice {
     /** More than one pause can add to a node's delay. */
@@ -18,18 +32,47 @@ final class LeadChoice {
     /** By now every voter has reported to a new leader. */
     private static final long SHORTEST_LEAD_MS = 600;
 
-    /** Each time that a voter gives up the lead, it keeps its next one twice as long, so noise cannot pass it round and round. */
-    private static final long LONGEST_LEAD_MS = 60_000;
+    /** By now a trouble that began everywhere at once shows in what the others measure. */
+    private static final long SHOWN_WITHIN_MS = 150;
 
+    private static final long MEMORY_MS = 60_000;
+
+    /** Only leading shows how a node leads, so that is remembered for longer. */
+    private static final long LEADERS_MEMORY_MS = 600_000;
+
+    /** A leader that is well for this long on end has shown that the lead can be borne. */
+    private static final long PROOF_MS = 10_000;
+
+    /** A voter's worst delays. */
+    private record History(Peak following, Peak leading) {
+        long worstMs(long time) {
+            return Math.max(following.at(time), leading.at(time));
+        }
+    }
+
+    private final String address;
     private final ClusterView view;
     private final Reports reports;
     private final Races races;
-    private LongSupplier hostWaitMs = () -> 0;
-    private long keptForMs = SHORTEST_LEAD_MS;
-    private long ledSince;
-    private long offeredAt;
 
-    LeadChoice(ClusterView view, Reports reports, Races races) {
+    /** By address. */
+    private final Map<String, History> histories = new HashMap<>();
+
+    private LongSupplier hostWaitMs = () -> 0;
+
+    /** The last other leader, until this one has had its {@link #PROOF_MS}. */
+    private @Nullable String predecessor;
+
+    private long ledSince;
+
+    /** When this leader was last as slow as its predecessor had been. */
+    private long burdenedAt;
+
+    /** When it last had no trouble. */
+    private long contentAt;
+
+    LeadChoice(String address, ClusterView view, Reports reports, Races races) {
+        this.address = address;
         this.view = view;
         this.reports = reports;
         this.races = races;
@@ -40,36 +83,103 @@ final class LeadChoice {
     }
 
     void onLeaderChanged() {
-        boolean gaveItUp = offeredAt > ledSince;
-        if (gaveItUp) {
-            keptForMs = Math.min(LONGEST_LEAD_MS, 2 * keptForMs);
-        } else if (view.time() - offeredAt > LONGEST_LEAD_MS) {
-            keptForMs = SHORTEST_LEAD_MS;
-        }
-        ledSince = view.time();
+        ledSince = burdenedAt = contentAt = view.time();
+        histories.keySet().retainAll(view.voters());
     }
 
-    /** The voters that should take over, if any should. Only what its host takes counts against the leader. Its own work would go with the lead, and a handover would add its stall to that. */
-    List<String> quickerThan(String leader) {
-        Member self = view.member(leader);
-        if (self == null || view.time() - ledSince < keptForMs || !races.areOn()) {
-            return List.of();
+    /** For a voter that may come to lead. */
+    void onLeadersReport(NodeReport report) {
+        predecessor = report.address();
+        if (report.health().ready()) {
+            historyOf(report.address()).leading.add(report.health().slownessMs(), view.time());
         }
-        long ownMs = hostWaitMs.getAsLong() + reports.stolenPercent(self) / 2;
-        if (ownMs < QUICKER_BY_MS || reports.ownDelayMs(self) == Reports.COLD_MS || !mayForgetSilences()) {
-            return List.of();
+    }
+
+    /** For each proposal. */
+    void review(Consensus raft) {
+        Member self = view.member(address);
+        if (self == null) {
+            return;
         }
-        List<String> quicker = view.voters().stream()
-                .filter(address -> {
-                    Member voter = view.member(address);
-                    return voter != null
-                            && reports.of(voter) != null
-                            && !view.isDegraded(voter)
-                            && delayMs(voter) + QUICKER_BY_MS <= ownMs;
-                })
+        List<Member> others = view.voters().stream()
+                .filter(voter -> !voter.equals(address))
+                .map(view::member)
+                .filter(Objects::nonNull)
                 .toList();
-        offeredAt = quicker.isEmpty() ? offeredAt : view.time();
-        return quicker;
+        others.forEach(this::remember);
+        long ownMs = troubleMs(self);
+        contentAt = ownDelayMs(self) < QUICKER_BY_MS ? view.time() : contentAt;
+        if (cameWithTheLead(self, ownMs)) {
+            return;
+        }
+        List<Member> quicker = others.stream()
+                .filter(voter ->
+                        reports.of(voter) != null && !view.isDegraded(voter) && isFarQuicker(delayMs(voter), ownMs))
+                .filter(voter -> view.time() - reports.silenceMs(voter.address()) > contentAt + SHOWN_WITHIN_MS)
+                .toList();
+        List<String> steady = quicker.stream()
+                .map(Member::address)
+                .filter(voter -> isFarQuicker(historyOf(voter).worstMs(view.time()), ownMs))
+                .toList();
+        if (areMost(quicker) && 2 * steady.size() >= others.size() && view.time() - ledSince >= SHORTEST_LEAD_MS) {
+            raft.handOver(steady::contains, "this node alone is slow, by " + ownMs + " ms");
+        }
+    }
+
+    /** Until it is called slow, only what its host takes counts against the leader, and only where nodes race. */
+    private long troubleMs(Member self) {
+        if (view.slow().contains(self.id())) {
+            return ownDelayMs(self);
+        }
+        boolean mayLeaveEarly = races.areOn() && reports.ownDelayMs(self) != Reports.COLD_MS;
+        long hostMs = hostWaitMs.getAsLong() + reports.stolenPercent(self) / 2;
+        return mayLeaveEarly && hostMs >= QUICKER_BY_MS && mayForgetSilences() ? hostMs : 0;
+    }
+
+    /** Its predecessor was about as slow while it led, and is quick again. */
+    private boolean cameWithTheLead(Member self, long ownMs) {
+        Member last = predecessor == null ? null : view.member(predecessor);
+        if (last == null) {
+            return false;
+        }
+        long itsMs = historyOf(last.address()).leading.at(view.time());
+        if (!isFarQuicker(ownDelayMs(self), itsMs) && itsMs >= QUICKER_BY_MS) {
+            burdenedAt = view.time();
+            historyOf(last.address()).leading.add(itsMs, view.time());
+        } else if (view.time() - burdenedAt > PROOF_MS) {
+            predecessor = null;
+            return false;
+        }
+        return !isFarQuicker(itsMs, ownMs) && isFarQuicker(delayMs(last), ownMs);
+    }
+
+    private void remember(Member voter) {
+        if (reports.ownDelayMs(voter) != Reports.COLD_MS) {
+            historyOf(voter.address()).following.add(reportedMs(voter), view.time());
+        }
+    }
+
+    private History historyOf(String voter) {
+        return histories.computeIfAbsent(
+                voter, unused -> new History(new Peak(MEMORY_MS), new Peak(LEADERS_MEMORY_MS)));
+    }
+
+    private boolean areMost(List<Member> voters) {
+        return 2 * voters.size() > view.voters().size();
+    }
+
+    private static boolean isFarQuicker(long delayMs, long thanMs) {
+        return delayMs + Math.max(delayMs, QUICKER_BY_MS) <= thanMs;
+    }
+
+    private long ownDelayMs(Member self) {
+        return Math.max(reportedMs(self), hostWaitMs.getAsLong() + reports.stolenPercent(self) / 2);
+    }
+
+    /** A report that is overdue is left out, since the leader's own pause makes them all so. */
+    private long reportedMs(Member voter) {
+        NodeReport report = reports.of(voter);
+        return (report == null ? 0 : report.health().slownessMs()) + reports.stolenPercent(voter) / 2;
     }
 
     /** The lead itself makes a node run more, and so lose more. */

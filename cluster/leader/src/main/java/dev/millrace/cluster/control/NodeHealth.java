@@ -85,33 +85,6 @@ final class NodeHealth {
         return standing != null && view.time() < standing.restsUntil;
     }
 
-    /**
-     * The sound voters, if they are most and this leader is slow. Two slow ones would pass the lead back and forth for ever.
-     * There are none while a voter that was slow a moment ago is quick again, since it is then the lead that makes a node slow.
-     */
-    List<String> betterLeadersThan(String leader) {
-        Member self = view.member(leader);
-        if (self == null
-                || !view.slow().contains(self.id())
-                || view.voters().stream().anyMatch(this::hasJustRecovered)) {
-            return List.of();
-        }
-        List<String> sound = view.voters().stream()
-                .filter(address -> {
-                    Member voter = view.member(address);
-                    return voter != null && !view.isDegraded(voter);
-                })
-                .toList();
-        return 2 * sound.size() > view.voters().size() ? sound : List.of();
-    }
-
-    private boolean hasJustRecovered(String address) {
-        Member member = view.member(address);
-        return member != null
-                && view.slow().contains(member.id())
-                && !slowerBy(SLOWER_BY_MS, excessOverMostMs()).contains(member.id());
-    }
-
     /** A new leader has no suspicions, and starts the probation again for those that the last one named. */
     void forget() {
         byMember.clear();

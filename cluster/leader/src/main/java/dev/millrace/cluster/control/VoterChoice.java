@@ -13,11 +13,13 @@ import java.util.function.Predicate;
 
 /** Decides which nodes are voters. */
 final class VoterChoice {
+    private final String leader;
     private final ClusterView view;
     private final Reports reports;
     private final Predicate<Member> isLastinglySlow;
 
-    VoterChoice(ClusterView view, Reports reports, Predicate<Member> isLastinglySlow) {
+    VoterChoice(String leader, ClusterView view, Reports reports, Predicate<Member> isLastinglySlow) {
+        this.leader = leader;
         this.view = view;
         this.reports = reports;
         this.isLastinglySlow = isLastinglySlow;
@@ -29,12 +31,16 @@ final class VoterChoice {
 
     /** In a small cluster its successor would have as much to do already. */
     private boolean shouldMakeWay(Member member) {
-        return view.topology().isSpacious() && isLastinglySlow.test(member);
+        return view.topology().isSpacious() && !member.address().equals(leader) && isLastinglySlow.test(member);
     }
 
     List<String> wantedVoters(List<String> voters) {
         Comparator<Member> ownersLast =
                 Comparator.comparing(this::shouldMakeWay).thenComparing(view.topology()::isOwner);
+        // It keeps its vote wherever another can go in its place. Only LeadChoice moves the lead for slowness.
+        Comparator<Member> leaderFirst = Comparator.<Member, Boolean>comparing(
+                        member -> !member.address().equals(leader))
+                .thenComparing(ownersLast);
         List<Member> members =
                 voters.stream().map(view::member).filter(Objects::nonNull).toList();
         // A founder that has yet to join keeps its place for as long as a dead voter would.
@@ -50,9 +56,9 @@ final class VoterChoice {
 
         List<Member> next = new ArrayList<>(members);
         while (next.size() > count) {
-            next.remove(Candidates.worst(next, reports, ownersLast));
+            next.remove(Candidates.worst(next, reports, leaderFirst));
         }
-        Member leaving = next.size() == count && count > 0 ? Candidates.worst(next, reports, ownersLast) : null;
+        Member leaving = next.size() == count && count > 0 ? Candidates.worst(next, reports, leaderFirst) : null;
         next.remove(leaving);
         if (leaving != null && !Candidates.needsMending(leaving, next, reports) && !shouldMakeWay(leaving)) {
             next.add(leaving);
