@@ -47,9 +47,13 @@ final class CommonStalls {
         }
     }
 
-    /** 0 if none is known. */
-    long longestMs(long nowMs) {
-        return longestSince(nowMs - (nowMs < remembersLongUntilMs ? LONG_MEMORY_MS : MEMORY_MS));
+    /** How long a leader's silence is to be borne, or 0 if no stall is common. The next may be longer than those that have been seen. */
+    long patienceMs(long nowMs) {
+        return Math.min(
+                LONGEST_MS,
+                nowMs < remembersLongUntilMs
+                        ? 2 * longestSince(nowMs - LONG_MEMORY_MS)
+                        : 4 * longestSince(nowMs - MEMORY_MS) / 3);
     }
 
     private boolean add(Stall stall) {

@@ -15,6 +15,9 @@ final class PatientClock extends java.time.Clock {
     /** The library's timeouts are whole seconds, so it sees this many of its milliseconds in each of ours. */
     static final int LIBRARY_SPEEDUP = 40;
 
+    /** By this clock. */
+    static final long LEADER_TIMEOUT_MS = 100;
+
     /** A voter advances the clock at every beat, so a longer gap than this is a stall. */
     private static final long STALL_MICROS = 70_000;
 
@@ -105,8 +108,7 @@ final class PatientClock extends java.time.Clock {
     /** For each beat. */
     void onBeat(boolean followsALeader) {
         advance();
-        long stallMicros = followsALeader ? 1_000 * commonStalls.longestMs(readAtMicros / 1_000) : 0;
-        patience = (double) stallMicros / HARMLESS_STALL_MICROS;
+        patience = followsALeader ? (double) commonStalls.patienceMs(readAtMicros / 1_000) / LEADER_TIMEOUT_MS : 1;
     }
 
     /** This voter has given the leader up. Run the result if that node turns out to be alive. */

@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
 final class Voter {
     private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
     private static final long BEAT_MS = 25;
-    private static final long LEADER_TIMEOUT_MS = 100;
+    private static final long LEADER_TIMEOUT_MS = PatientClock.LEADER_TIMEOUT_MS;
     /** While its leader's beat is overdue. */
     private static final long QUICK_BEAT_MS = 5;
 

@@ -40,6 +40,9 @@ final class LeadChoice {
     /** Only leading shows how a node leads, so that is remembered for longer. */
     private static final long LEADERS_MEMORY_MS = 600_000;
 
+    /** A node's figures show its trouble for up to this long after it has ended. */
+    private static final long RECOVERY_MS = 2000;
+
     /** A leader that is well for this long on end has shown that the lead can be borne. */
     private static final long PROOF_MS = 10_000;
 
@@ -136,21 +139,27 @@ final class LeadChoice {
         return mayLeaveEarly && hostMs >= QUICKER_BY_MS && mayForgetSilences() ? hostMs : 0;
     }
 
-    /** Its predecessor was about as slow while it led, and is quick again. */
+    /** Its predecessor was slow too while it led, and has not stayed so. That one left before the trouble was at its worst. */
     private boolean cameWithTheLead(Member self, long ownMs) {
         Member last = predecessor == null ? null : view.member(predecessor);
         if (last == null) {
             return false;
         }
-        long itsMs = historyOf(last.address()).leading.at(view.time());
-        if (!isFarQuicker(ownDelayMs(self), itsMs) && itsMs >= QUICKER_BY_MS) {
-            burdenedAt = view.time();
-            historyOf(last.address()).leading.add(itsMs, view.time());
-        } else if (view.time() - burdenedAt > PROOF_MS) {
+        long time = view.time();
+        Peak leading = historyOf(last.address()).leading;
+        boolean isRecovering = time - ledSince < RECOVERY_MS;
+        if (isRecovering && reports.ownDelayMs(last) != Reports.COLD_MS) {
+            leading.add(reportedMs(last), time);
+        }
+        long itsMs = leading.at(time);
+        if (itsMs >= QUICKER_BY_MS && !isFarQuicker(ownDelayMs(self), itsMs)) {
+            burdenedAt = time;
+            leading.add(itsMs, time);
+        } else if (time - burdenedAt > PROOF_MS) {
             predecessor = null;
             return false;
         }
-        return !isFarQuicker(itsMs, ownMs) && isFarQuicker(delayMs(last), ownMs);
+        return !isFarQuicker(2 * itsMs, ownMs) && (isRecovering || isFarQuicker(delayMs(last), ownMs));
     }
 
     private void remember(Member voter) {
