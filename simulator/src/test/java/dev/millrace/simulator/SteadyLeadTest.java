@@ -6,8 +6,8 @@ import dev.millrace.cluster.Node;
 import dev.millrace.cluster.ticks.TickLink;
 import dev.millrace.simulator.world.Machine;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
@@ -45,7 +45,9 @@ class SteadyLeadTest {
         int changesAtFirst = changes();
         scene.world.runFor(90_000);
 
-        assertThat(changesAtFirst).as("changes until the voters know of the pauses").isLessThanOrEqualTo(2);
+        assertThat(changesAtFirst)
+                .as("changes until the voters know of the pauses")
+                .isLessThanOrEqualTo(2);
         assertThat(changes() - changesAtFirst).as("changes after that").isZero();
     }
 
@@ -68,8 +70,8 @@ class SteadyLeadTest {
     @ParameterizedTest
     @CsvSource({"20, 60, 40, 1", "200, 400, 3000, 3"})
     void pausesThatGoWithTheLeadDoNotKeepItMoving(long shortestMs, long longestMs, long usualGapMs, int mostChanges) {
-        machines.forEach(machine ->
-                pauseNowAndThen(machine, shortestMs, longestMs, usualGapMs, () -> machine.equals(leader())));
+        machines.forEach(
+                machine -> pauseNowAndThen(machine, shortestMs, longestMs, usualGapMs, () -> machine.equals(leader())));
         scene.world.runFor(120_000);
 
         assertThat(changes()).isBetween(1, mostChanges);
@@ -124,7 +126,8 @@ class SteadyLeadTest {
         assertThat(changes()).isEqualTo(before + 1);
     }
 
-    private void pauseNowAndThen(Machine machine, long shortestMs, long longestMs, long usualGapMs, BooleanSupplier when) {
+    private void pauseNowAndThen(
+            Machine machine, long shortestMs, long longestMs, long usualGapMs, BooleanSupplier when) {
         long pauseMs = dice.nextLong(shortestMs, longestMs);
         scene.world.after(dice.nextLong(usualGapMs / 2, usualGapMs * 3 / 2), () -> {
             if (when.getAsBoolean()) {

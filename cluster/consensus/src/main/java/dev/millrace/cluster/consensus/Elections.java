@@ -168,7 +168,8 @@ final class Elections {
                 && node.isLeaderHeartbeatTimeoutElapsed()
                 && wins(validBallots(trialVotes))
                 && !leaps(validBallots(trialVotes))) {
-            // The new term ends the old leader's in any case. Voters that stood by it now would only leave nobody leading.
+            // The new term ends the old leader's in any case. Voters that stood by it now would only leave nobody
+            // leading.
             node.toCandidate(false);
             noticeTerm();
             int ownTerm = term;
