@@ -38,11 +38,11 @@ public final class Twin {
     /**
      * For windows on this watermark. A step divides a second, and ends wherever they may close. So however far back the query's stop is dated,
      * its twin has told of every row that was left out before its last result. An alarm on records has a step for each tick. Before the eighth
-     * edition, every step is a second.
+     * edition, every step is a second. In a lane of seconds it is not used, and each epoch is a step.
      */
     public static long stepMs(QueryPlan plan, Watermark rule) {
         long grainMs = rule.followsData()
-                ? Lane.of(plan).epochEnd(0)
+                ? Lane.of(plan).epochMs()
                 : Cadence.commonGrain(Cadence.of(plan).grainMs(), rule.delayMs());
         return Cadence.commonGrain(WINDOW_MS, grainMs);
     }

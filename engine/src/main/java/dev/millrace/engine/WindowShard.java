@@ -108,7 +108,7 @@ public interface WindowShard {
 
     /**
      * The tick with this time moved a watermark that follows the data. Like any change, it comes in the log's order. Such
-     * queries are in any lane but {@link Lane#WHOLE_SECONDS}.
+     * queries are in no lane that {@link Lane#hasSeconds}.
      */
     void moveWatermark(int streamId, long time, long watermark);
 

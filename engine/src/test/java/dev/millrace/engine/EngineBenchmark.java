@@ -1,5 +1,8 @@
 package dev.millrace.engine;
 
+import dev.millrace.sql.plan.RowScope;
+import java.util.SplittableRandom;
+import dev.millrace.records.encoding.RowsWriter;
 import dev.millrace.engine.expression.Effort;
 import dev.millrace.engine.expression.Evaluator;
 import dev.millrace.engine.table.Joins;
@@ -27,6 +30,7 @@ import java.util.stream.Stream;
  * The whole engine on one thread: decode, match, fold, merge and windows, with ten queries created and ten dropped each
  * second. The arguments name workloads, or folders of exported ones; with none, all run. {@code -Dpartials=6} splits each epoch as six folding threads would, and {@code -Dbatch} sets the rows of a batch.
  * {@code -Dburst=10000} holds so many queries back, and times their coming after the rest.
+ * {@code -Ddelay=1400} puts the windows on measured time, with a watermark so far behind the clock. Rows are then 50 ms old, and up to {@code -Ddisorder} more.
  * The command and the figures are in docs/engine-performance.md.
  */
 public final class EngineBenchmark {
@@ -41,12 +45,19 @@ public final class EngineBenchmark {
     private static final long FOLD_BYTES = Long.getLong("foldBytes", FoldLimits.NONE.bytes());
     private static final int BURST = Integer.getInteger("burst", 0);
     private static final int BURST_IN_A_TICK = 200;
+    private static final long DELAY_MS = Long.getLong("delay", 0);
+    private static final int LEAST_AGE_MS = 50;
+    private static final int DISORDER_MS = Integer.getInteger("disorder", 0);
+    private static final int LULL_MS = 300;
     private static final long START = 1_800_000_000_000L;
 
     private final Workload workload;
+    private final TestStream unstamped;
     private final TestStream stream;
+    private final ColumnBatch decoded;
     private final Tables tables;
     private final Random random = new Random(1);
+    private final SplittableRandom ages = new SplittableRandom(1);
     private final List<Bytes> batches = new ArrayList<>();
     private final List<RegisteredQuery> queries = new ArrayList<>();
     private final List<MegaGraph> graphs =
@@ -60,6 +71,7 @@ public final class EngineBenchmark {
 
     /** Times are in nanoseconds of this thread's CPU time. */
     private static final class Costs {
+        long stamping;
         long fold;
         long finish;
         long merge;
@@ -87,9 +99,14 @@ public final class EngineBenchmark {
     private EngineBenchmark(Workload workload) {
         this.workload = workload;
         tables = workload.tables().get();
-        stream = TestStream.of(0, workload.columns());
+        unstamped = TestStream.of(0, workload.columns());
+        stream = DELAY_MS == 0
+                ? unstamped
+                : TestStream.of(0, workload.columns()
+                        + ", stamp TIMESTAMP, WATERMARK FOR stamp AS accepted_at - INTERVAL '%d ms'".formatted(DELAY_MS));
+        decoded = new ColumnBatch(stream.schema().types());
         for (int i = 0; i < Math.min(MOST_DISTINCT_ROWS, 4 * workload.recordsPerSecond()) / BATCH_ROWS; i++) {
-            batches.add(stream.encode(Stream.generate(() -> workload.record().apply(random))
+            batches.add(unstamped.encode(Stream.generate(() -> workload.record().apply(random))
                     .limit(BATCH_ROWS)
                     .toList()));
         }
@@ -98,16 +115,17 @@ public final class EngineBenchmark {
                     i,
                     START,
                     PARTITIONS,
-                    workload.select().apply(i, random),
+                    DELAY_MS == 0 ? workload.select().apply(i, random) : workload.select().apply(i, random).replace(", accepted_at,", ", stamp,"),
                     name -> tables.byName().containsKey(name.key())
                             ? tables.byName().get(name.key()).schema()
                             : stream.schema()));
         }
         for (Lane lane : Lane.ORDINARY) {
+            if (!lane.isShifted() || lane == Lane.ofSecondsBehind(DELAY_MS)) {
             shards.put(
                     lane,
                     Stream.generate(() -> newShard(lane)).limit(PARTITIONS).toList());
-        }
+        }}
     }
 
     public static void main(String[] names) {
@@ -177,9 +195,9 @@ public final class EngineBenchmark {
         costs = new Costs();
         LongSummaryStatistics seconds = new LongSummaryStatistics();
         for (int second = 0; second < MEASURED_SECONDS; second++) {
-            long started = cpuNanos();
+            long started = cpuNanos() - costs.stamping;
             runFor(1);
-            seconds.accept(cpuNanos() - started);
+            seconds.accept(cpuNanos() - costs.stamping - started);
         }
         return seconds;
     }
@@ -231,14 +249,14 @@ public final class EngineBenchmark {
             }
             now += TICK_MS;
             foldTick();
-            if (now % 1000 == 500) {
-                prepareWindows();
-            }
-            for (Lane lane : Lane.ORDINARY) {
+            for (Lane lane : shards.keySet()) {
+                if (lane.hasSeconds() && now == lane.epochStart(now) + LULL_MS) {
+                    prepareWindows(lane);
+                }
                 if (lane.epochEnd(now - 1) < now + TICK_MS) {
                     long[] before = costs.closing();
                     closeEpoch(lane);
-                    if (lane == Lane.WHOLE_SECONDS) {
+                    if (lane == Lane.ofSecondsBehind(DELAY_MS) && lane.closesAt(lane.epochEnd(now - 1))) {
                         long[] burst = costs.closing();
                         Arrays.setAll(burst, step -> burst[step] - before[step]);
                         costs.wholeSeconds.add(burst);
@@ -249,9 +267,9 @@ public final class EngineBenchmark {
         }
     }
 
-    private void prepareWindows() {
+    private void prepareWindows(Lane lane) {
         long started = cpuNanos();
-        shards.get(Lane.WHOLE_SECONDS).forEach(shard -> shard.prepare(Lane.WHOLE_SECONDS.epochEnd(now)));
+        shards.get(lane).forEach(shard -> shard.prepare(lane.epochEnd(now)));
         costs.windows += cpuNanos() - started;
     }
 
@@ -265,19 +283,38 @@ public final class EngineBenchmark {
     }
 
     private void foldTick() {
-        long started = cpuNanos();
+        long started = cpuNanos() - costs.stamping;
         for (int rows = 0; rows < workload.recordsPerSecond() / 1000 * TICK_MS; rows += BATCH_ROWS) {
             int thread = (int) (offset / BATCH_ROWS % PARTIALS);
             List<MegaGraph.Fold> open = new ArrayList<>();
-            for (Lane lane : Lane.ORDINARY) {
+            for (Lane lane : shards.keySet()) {
                 open.add(folds.computeIfAbsent(lane, this::openFolds)[thread]);
             }
-            Bytes batch = batches.get((int) (offset / BATCH_ROWS % batches.size()));
+            Bytes batch = stamped(batches.get((int) (offset / BATCH_ROWS % batches.size())));
             graphs.get(thread)
-                    .fold(new LoggedRows(0, stream.schema(), now - 1, offset, batch, new int[0]), tables, open);
+                    .fold(new LoggedRows(0, stream.schema(), now - 1, offset, batch, new int[0], DELAY_MS == 0 ? 0 : now - 1 - DELAY_MS), tables, open);
             offset += BATCH_ROWS;
         }
-        costs.fold += cpuNanos() - started;
+        costs.fold += cpuNanos() - costs.stamping - started;
+    }
+
+    /** Its time is not counted. */
+    private Bytes stamped(Bytes batch) {
+        if (DELAY_MS == 0) {
+            return batch;
+        }
+        long started = cpuNanos();
+        List<ColumnType> types = unstamped.schema().types();
+        boolean[] wanted = new boolean[types.size()];
+        Arrays.fill(wanted, true);
+        RowsReader reader = new RowsReader(types);
+        RowsWriter writer = new RowsWriter(stream.schema().types());
+        for (reader.reset(batch); reader.next(decoded, wanted); writer.write(decoded)) {
+            Arrays.setAll(decoded.column(types.size()).longs, row -> now - LEAST_AGE_MS - ages.nextInt(DISORDER_MS + 1));
+        }
+        Bytes rows = writer.finish().bytes();
+        costs.stamping += cpuNanos() - started;
+        return rows;
     }
 
     private MegaGraph.Fold[] openFolds(Lane lane) {
@@ -315,7 +352,7 @@ public final class EngineBenchmark {
         boolean[] wanted = new boolean[types.size()];
         Arrays.fill(wanted, true);
         RowsReader reader = new RowsReader(types);
-        reader.reset(batches.get(0));
+        reader.reset(stamped(batches.get(0)));
         reader.next(batch, wanted);
         Evaluator evaluator = new Evaluator(new Effort());
         int[] rows = IntStream.range(0, SAMPLED_ROWS).toArray();
@@ -323,7 +360,7 @@ public final class EngineBenchmark {
         long matches = 0;
         Joins joins = new Joins(new Effort());
         for (RegisteredQuery query : queries.subList(0, workload.queries())) {
-            Expr filter = joins.acquire(query.plan().filter());
+            Expr filter = joins.acquire(RowScope.unwrap(query.plan().filter()));
             joins.fill(batch, rows, SAMPLED_ROWS, tables, now);
             matches += evaluator.filter(filter, batch, rows, SAMPLED_ROWS, passed);
         }

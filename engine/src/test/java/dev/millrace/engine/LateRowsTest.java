@@ -62,6 +62,9 @@ final class LateRowsTest {
 
     enum Kind {
         ON_THE_CLOCK("accepted_at - INTERVAL '1' SECOND", 1),
+        ON_A_SHIFTED_CLOCK("accepted_at - INTERVAL '1400 ms'", 1),
+        ON_AN_ODD_CLOCK("accepted_at - INTERVAL '617 ms'", 1),
+        ON_A_CLOCK_JUST_SHORT_OF_A_SECOND("accepted_at - INTERVAL '983 ms'", 1),
         ON_THE_DATA("ts - INTERVAL '1' SECOND", 1),
         ON_HISTORY("ts - INTERVAL '1' SECOND", 24 * HOUR / 1000);
 

@@ -1,5 +1,6 @@
 package dev.millrace.engine;
 
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.records.encoding.RowsReader;
@@ -25,8 +26,9 @@ class SubtotalsTest {
 
     private record Folded(Map<String, String> contents, long work) {}
 
-    private final TestStream stream =
-            TestStream.of(0, "k BIGINT, area INT, site VARCHAR, x DOUBLE, y DOUBLE, n BIGINT");
+    private final TestStream stream = TestStream.of(
+            0,
+            "k BIGINT, area INT, site VARCHAR, x DOUBLE, y DOUBLE, n BIGINT, ts TIMESTAMP, WATERMARK FOR ts AS accepted_at - INTERVAL '1' DAY");
     private final List<String> selects = new ArrayList<>();
 
     static IntStream seeds() {
@@ -128,6 +130,43 @@ class SubtotalsTest {
             }
             return row;
         }));
+    }
+
+    @Test
+    void fewKeysCostLessOnMeasuredTimeToo() {
+        addTotalsOnBothClocks();
+        Random random = new Random(1);
+        List<Object[]> few = rows(40_000, i -> stamped(row(random.nextInt(100), 1, random), NOW - random.nextInt(1500)));
+        long onBoth = fold(few, SMALL_BATCH).work - fold(few, few.size()).work;
+        selects.removeIf(select -> select.contains("(s, ts,"));
+        assertThat(onBoth).isGreaterThan((fold(few, SMALL_BATCH).work - fold(few, few.size()).work) * 3 / 2);
+    }
+
+    /** Some rows are late, and in the widest spread the panes are more than a table gives sheets to. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void anyStamps(int seed) {
+        addTotalsOnBothClocks();
+        Random random = new Random(seed);
+        int spreadMs = List.of(1, 1500, 40_000).get(seed % 3);
+        int gap = List.of(5000, 1_000_000).get(random.nextInt(2));
+        check(rows(40_000, i -> stamped(
+                row(random.nextInt(60), random.nextInt(1000) / 8.0, random),
+                random.nextInt(gap) == 0 ? -1 : NOW + i / 10 - random.nextInt(spreadMs))));
+    }
+
+    private void addTotalsOnBothClocks() {
+        addTotalsBy("k", String::valueOf);
+        for (String select : List.copyOf(selects)) {
+            selects.add(select.replace("accepted_at", "ts"));
+            selects.add(select.replace(SECOND, TestStream.hop(3000, 5000)).replace("accepted_at", "ts"));
+        }
+    }
+
+    private static Object[] stamped(Object[] row, long stamp) {
+        Object[] longer = Arrays.copyOf(row, row.length + 1);
+        longer[row.length] = stamp;
+        return longer;
     }
 
     private void check(List<Object[]> rows) {

@@ -38,11 +38,18 @@ final class Definitions {
     private final @Nullable ApplyPlan applied;
 
     private final boolean notesUnusedTables;
+    private final int level;
 
     /** @param applied null unless the statements are those of an APPLY */
     Definitions(@Nullable ApplyPlan applied, int level) {
         notesUnusedTables = level >= Level10.UNUSED_TABLES_ARE_NOTED.edition().level();
         this.applied = applied;
+        this.level = level;
+    }
+
+    /** For a new query, when the log is at this level. */
+    static Lane laneOf(QueryPlan plan, int level) {
+        return level >= Level10.SECONDS_END_WHERE_THEIR_WINDOWS_CLOSE.edition().level() ? Lane.cheapestFor(plan) : Lane.of(plan);
     }
 
     /** Gives what the statement has added. */
@@ -135,7 +142,7 @@ final class Definitions {
         }
         if (query.backfillMs() > 0) {
             boolean mayBeginUnseen = Backfill.mayBeginUnseen(
-                    Lane.of(query.plan()), Timing.of(query.plan()).watermark() != null);
+                    laneOf(query.plan(), level), Timing.of(query.plan()).watermark() != null);
             backfills.add(
                     new BackfillStarts.Wish(query.stream(), query.backfillMs(), mayBeginUnseen ? null : query.name()));
             all.add(new Definition.OfBackfill(0, -1, Footing.NONE));
@@ -147,7 +154,7 @@ final class Definitions {
                 query.text(),
                 query.stream(),
                 checksumOf(query.schema()),
-                Lane.of(plan),
+                laneOf(plan, level),
                 Engine.partitionOf(plan, ClusterView.PARTITIONS),
                 query.noted(table -> notesUnusedTables && !Joins.tablesOf(plan).contains(table))
                         .encode(),

@@ -52,7 +52,7 @@ final class Explanation {
                 NOT_REGISTERED,
                 stream.id(),
                 explain.schemaVersion(),
-                Lane.of(plan),
+                Definitions.laneOf(plan, inventory.level()),
                 Engine.partitionOf(plan, ClusterView.PARTITIONS),
                 0,
                 Codec.of(QueryPlan.class).encode(plan).toArray(),
@@ -146,7 +146,7 @@ final class Explanation {
         if (lane.isHeavy()) {
             return "kept apart, since it costs too much to run beside the others";
         }
-        long epochMs = lane.epochEnd(0);
+        long epochMs = lane.epochMs();
         return (lane.hasWindows() ? "groups" : "rows") + " go to the shard "
                 + (epochMs > 1 ? "every " + epochMs + " ms" : "with every tick");
     }

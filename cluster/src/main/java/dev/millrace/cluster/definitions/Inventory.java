@@ -51,7 +51,8 @@ record Inventory(
         Set<Name> shadowed,
         Set<Integer> alteredRetentions,
         List<ListedSink> sinks,
-        Owners owners) {
+        Owners owners,
+ int level) {
     static Inventory of(ClusterView view) {
         Catalog catalog = view.catalog();
         NavigableMap<Integer, StreamInfo> streams = new TreeMap<>();
@@ -101,7 +102,8 @@ record Inventory(
                 shadowed,
                 streams.keySet().stream().filter(view.retentions()::wasAltered).collect(Collectors.toSet()),
                 ListedSink.allIn(view),
-                view.owners().copy());
+                view.owners().copy(),
+ view.level());
     }
 
     /** A query gets a new id when it moves, which must not change its place in a listing. */

@@ -16,7 +16,6 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
-import java.util.List;
 
 /**
  * One template's share of an open partial. A fold gets an <em>entry</em> at its first match, so the cost of a partial
@@ -249,10 +248,9 @@ abstract class FoldTable {
 
     /** The keys or outputs of the rows. */
     final ColumnVector[] evaluateColumns(RowBlock block, int[] rows, int[] foldSlots, int count, FoldWorkspace work) {
-        List<Expr> exprs = template.shape.columns();
-        ColumnVector[] columns = new ColumnVector[exprs.size()];
+        ColumnVector[] columns = new ColumnVector[template.shape.columns().size()];
         for (int column = 0; column < columns.length; column++) {
-            Expr expr = exprs.get(column);
+            Expr expr = template.sourceOf(column);
             columns[column] = FoldShape.isOffset(expr)
                     ? block.offsetsOf(rows, count)
                     : evaluate(expr, block, rows, foldSlots, count, work);
@@ -269,6 +267,16 @@ abstract class FoldTable {
     final void chargeFaults(int slot, long count) {
         int entry = entryOf(slot);
         rowFaults[entry] += count;
+    }
+
+    /** For a grouping that begins after some entries have. */
+    final void tellOfEntries(Grouping grouping) {
+        for (int entry = 0; entry < entryCount; entry++) {
+            grouping.open(entry, slots[entry]);
+            if (entryOfSlot[slots[entry]] != entry) {
+                grouping.close(slots[entry]);
+            }
+        }
     }
 
     final int slotOf(int entry) {

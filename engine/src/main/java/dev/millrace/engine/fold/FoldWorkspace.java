@@ -1,5 +1,6 @@
 package dev.millrace.engine.fold;
 
+import dev.millrace.sql.plan.RowScope;
 import dev.millrace.engine.FoldLimits;
 import dev.millrace.engine.Lane;
 import dev.millrace.engine.aggregate.Merges;
@@ -33,8 +34,7 @@ final class FoldWorkspace {
     FoldLimits limits = FoldLimits.NONE;
 
     /** The last that were used. */
-    @Nullable
-    Subtotals subtotals;
+    final Map<RowScope, Subtotals> subtotals = new EnumMap<>(RowScope.class);
 
     /** Of the batch in hand. */
     long rowsRead;
@@ -79,8 +79,17 @@ final class FoldWorkspace {
     /** For an entry whose rows no query sees. */
     ByteWriter unseen = new ByteWriter();
 
+    private PanedKeys.@Nullable Scratch paned;
+
     FoldWorkspace(SweepRules rules) {
         sweeps = new Sweeps(rules, this);
+    }
+
+    PanedKeys.Scratch paned() {
+        if (paned == null) {
+            paned = new PanedKeys.Scratch();
+        }
+        return paned;
     }
 
     StateQueue queueOf(Lane lane) {
@@ -96,7 +105,7 @@ final class FoldWorkspace {
     }
 
     long bufferBytes() {
-        return unseen.view().array().length + (subtotals == null ? 0 : subtotals.retainedBytes());
+        return unseen.view().array().length + subtotals.values().stream().mapToLong(Subtotals::retainedBytes).sum();
     }
 
     /** Matching keeps the text of the last rows that it saw. */
@@ -107,6 +116,6 @@ final class FoldWorkspace {
     /** Lets go of buffers that one fold has made huge. */
     void shrink() {
         unseen = new ByteWriter();
-        subtotals = null;
+        subtotals.clear();
     }
 }

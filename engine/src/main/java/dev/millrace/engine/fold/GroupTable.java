@@ -49,7 +49,9 @@ final class GroupTable extends FoldTable {
     GroupTable(Template template, KeyRange keys) {
         super(template, keys);
         keyCount = template.shape.columns().size();
-        grouping = Grouping.of(template.shape.columns(), this);
+        grouping = template.stamping == null
+                ? Grouping.of(template.shape.columns(), this)
+                : new PanedKeys(template.shape.columns(), template.stamping.panes(), this);
         bands = new BandCells(template.forms, template.layout.wordCount());
         inheritedStates = template.isExact
                 ? IntStream.range(0, template.shape.states().size()).toArray()
@@ -147,7 +149,7 @@ final class GroupTable extends FoldTable {
         Arrays.setAll(
                 keyColumns,
                 key -> work.evaluator.evaluate(
-                        template.shape.columns().get(key), totals.tile.batch, rows, count, (at, faults) -> {}));
+                        template.sourceOf(key), totals.tile.batch, rows, count, (at, faults) -> {}));
         boolean fits = findCells(keyColumns, rows, slots, count, work);
         work.evaluator.release();
         for (int state = 0; fits && state < template.shape.states().size(); state++) {

@@ -1,5 +1,9 @@
 package dev.millrace.engine.fold;
 
+import org.jspecify.annotations.Nullable;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import dev.millrace.sql.plan.Cadence;
 import dev.millrace.engine.FoldLimits;
 import dev.millrace.engine.aggregate.Arguments;
 import dev.millrace.engine.aggregate.CellLayout;
@@ -17,8 +21,20 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
 
-/** Rows added up by one or two columns, before any filter has seen them. Each distinct pair of values is a <em>group</em>, with a cell and a copy of its first row. */
+/**
+ * Rows added up by one or two columns, before any filter has seen them. Each distinct pair of values is a <em>group</em>, with a cell and a copy of its first row.
+ * On measured time, it is one in each slice of a {@link Cut}.
+ */
 final class Subtotals {
+    /** Cuts measured time into slices of one length, each of which lies in one pane of every fold. */
+    record Cut(Expr.Input stamp, long sliceMs) {
+        /** For one more template. */
+        static Cut of(Template.Stamping stamping, @Nullable Cut others) {
+            long grainMs = stamping.panes().grainMs();
+            return new Cut(stamping.stamp(), others == null ? grainMs : Cadence.commonGrain(grainMs, others.sliceMs));
+        }
+    }
+
     static final int MOST_COLUMNS = 2;
 
     private static final int MOST_GROUPS = 1 << 14;
@@ -30,8 +46,10 @@ final class Subtotals {
     private static final int PLACE_BITS = 14;
     private static final int PLACE_WORDS = 3;
     private static final long SPREAD = 0x9E3779B97F4A7C15L;
+    private static final long SLICE_SPREAD = 0xC2B2AE3D27D4EB4FL;
 
     final List<Expr.Input> columns;
+    final @Nullable Cut cut;
     final List<FoldShape.State> states;
     final CellLayout layout;
     final Cells cells = new Cells(0);
@@ -45,7 +63,7 @@ final class Subtotals {
     int rowCount;
 
     /**
-     * By a hash of the first column, which is the finer: the two values and the cell of the newest group that had it. Older ones are not found
+     * By a hash of the first column, which is the finer: the two values, and the slice above the cell, of the newest group that had it. Older ones are not found
      * again. An empty place has a value that belongs elsewhere.
      */
     private final long[] places = new long[PLACE_WORDS << PLACE_BITS];
@@ -54,16 +72,26 @@ final class Subtotals {
 
     private final CutSum[] sums;
 
+    /** For each row of the block in hand, counted from {@link #firstSlice}. They are all 0 on {@code accepted_at}. */
+    private final int[] slices = new int[Pairs.CAPACITY];
+
+    private long firstSlice;
+
     /** The states count rows, or take a column as it is. */
-    Subtotals(List<Expr.Input> columns, List<FoldShape.State> states) {
+    Subtotals(List<Expr.Input> columns, @Nullable Cut cut, List<FoldShape.State> states) {
+        this.cut = cut;
         this.columns = columns;
         this.states = states;
         layout = new FoldShape(List.of(), states).newLayout();
-        firstRows = new KeptRows(columns);
-        tile = new KeptRows(columns);
+        Set<Expr.Input> kept = new LinkedHashSet<>(columns);
+        if (cut != null) {
+            kept.add(cut.stamp);
+        }
+        firstRows = new KeptRows(kept);
+        tile = new KeptRows(kept);
         sums = new CutSum[states.size()];
         Arrays.setAll(sums, state -> new CutSum(cells, layout.wordCount(), layout.offsetOf(state)));
-        empty(placeOf(0));
+        empty(placeOf(0, 0));
     }
 
     /** Every key has a cell with all the states, whether or not any fold wants it. So wide cells may have no room for even one block. */
@@ -78,16 +106,16 @@ final class Subtotals {
                 && cells.retainedBytes() <= 2 * mostBytes(limits);
     }
 
-    /** Takes the batch's first so many rows. Returns false, and adds none, if a value of the columns is NULL or is a text without a tag. */
+    /** Takes the batch's first so many rows, of which none is late. Returns false, and adds none, if a value of the columns is NULL or is a text without a tag. */
     boolean tryToAdd(ColumnBatch batch, int count, FoldWorkspace work) {
         ColumnVector first = batch.column(columns.get(0).index());
         ColumnVector last = batch.column(columns.get(columns.size() - 1).index());
-        if (!hasCodes(first, count) || !hasCodes(last, count)) {
+        if (!hasCodes(first, count) || !hasCodes(last, count) || (cut != null && !findSlices(cut, batch, count))) {
             return false;
         }
         int newCount = findCells(codesOf(first), codesOf(last), count, work.cells, work.positions);
         for (int i = 0; i < newCount; i++) {
-            usedPlaces.add(placeOf(codesOf(first)[work.positions[i]]));
+            usedPlaces.add(placeOf(codesOf(first)[work.positions[i]], slices[work.positions[i]]));
         }
         firstRows.add(batch, work.positions, 0, newCount);
         if (firstRows.count * layout.wordCount() > cells.capacity()) {
@@ -132,6 +160,27 @@ final class Subtotals {
         return Math.min(MOST_BYTES, limits.bytes() / PARTS_OF_THE_LIMIT);
     }
 
+    /** Returns false if they are too far from the first to be numbered. */
+    private boolean findSlices(Cut cut, ColumnBatch batch, int count) {
+        long[] stamps = batch.column(cut.stamp.index()).longs;
+        firstSlice = rowCount == 0 ? stamps[0] / cut.sliceMs : firstSlice;
+        long start = 0;
+        long end = 0;
+        long slice = 0;
+        for (int row = 0; row < count; row++) {
+            if (stamps[row] < start || stamps[row] >= end) {
+                slice = stamps[row] / cut.sliceMs - firstSlice;
+                start = (slice + firstSlice) * cut.sliceMs;
+                end = start + cut.sliceMs;
+                if (slice != (int) slice) {
+                    return false;
+                }
+            }
+            slices[row] = (int) slice;
+        }
+        return true;
+    }
+
     /** Lists the rows that begin groups too. The loop calls nothing, so that its variables stay in registers. */
     private int findCells(long[] firsts, long[] lasts, int count, int[] into, int[] newRows) {
         long[] table = places;
@@ -140,11 +189,12 @@ final class Subtotals {
         int newCount = 0;
         for (int row = 0; row < count; row++) {
             long first = firsts[row];
-            int place = placeOf(first);
-            if (table[place] != first || table[place + 1] != lasts[row]) {
+            int slice = slices[row];
+            int place = placeOf(first, slice);
+            if (table[place] != first || table[place + 1] != lasts[row] || table[place + 2] >> Integer.SIZE != slice) {
                 table[place] = first;
                 table[place + 1] = lasts[row];
-                table[place + 2] = (long) (knownCount + newCount) * cellWords;
+                table[place + 2] = (long) slice << Integer.SIZE | (knownCount + newCount) * cellWords;
                 newRows[newCount++] = row;
             }
             into[row] = (int) table[place + 2];
@@ -173,7 +223,8 @@ final class Subtotals {
     }
 
     private void empty(int place) {
-        places[place] = place == placeOf(0) ? 1 : 0;
+        places[place] = place == placeOf(0, 0) ? 1 : 0;
+        places[place + 2] = 0;
     }
 
     private static boolean hasCodes(ColumnVector values, int count) {
@@ -194,7 +245,7 @@ final class Subtotals {
     }
 
     /** Fibonacci hashing, which spreads runs of consecutive ids with hardly a collision. */
-    private static int placeOf(long key) {
-        return PLACE_WORDS * (int) ((key * SPREAD) >>> -PLACE_BITS);
+    private static int placeOf(long key, int slice) {
+        return PLACE_WORDS * (int) ((key * SPREAD + slice * SLICE_SPREAD) >>> -PLACE_BITS);
     }
 }

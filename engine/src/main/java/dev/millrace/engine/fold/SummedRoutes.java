@@ -1,5 +1,6 @@
 package dev.millrace.engine.fold;
 
+import dev.millrace.sql.plan.RowScope;
 import dev.millrace.engine.Lane;
 import dev.millrace.engine.match.Filters;
 import dev.millrace.engine.match.KeyRoute;
@@ -44,6 +45,7 @@ final class SummedRoutes {
     /** For the batch in hand. */
     private final List<KeyRoute> routes = new ArrayList<>();
 
+    private RowScope scope = RowScope.ALL;
     private Map<Lane, Destination> into = Map.of();
     private @Nullable Subtotals subtotals;
     private boolean hasChosen;
@@ -60,10 +62,15 @@ final class SummedRoutes {
         this.work = work;
     }
 
-    /** The workspace has subtotals for one scope at a time, so only that of all a stream's rows may use them. */
-    void onBatch(boolean maySum, long bytes) {
-        hasChosen = !maySum;
+    void onBatch(RowScope own, long bytes) {
+        end();
+        scope = own;
+        hasChosen = own == RowScope.LATE;
         batchBytes = bytes;
+    }
+
+    private void end() {
+        hasChosen = true;
         routes.forEach(route -> route.setClosed(false));
         routes.clear();
         subtotals = null;
@@ -90,6 +97,7 @@ final class SummedRoutes {
         if (!isUnderWay()
                 || work.effort.isTraced()
                 || block.count < block.batch.rowCount()
+                || block.needsSifting
                 || !subtotals().tryToAdd(block.batch, block.count, work)) {
             return List.of();
         }
@@ -104,7 +112,7 @@ final class SummedRoutes {
         if (hasRows) {
             flush();
         }
-        onBatch(false, 0);
+        end();
         return hasRows;
     }
 
@@ -117,6 +125,7 @@ final class SummedRoutes {
         batchesToPass = 0;
         Set<Expr.Input> columns = new LinkedHashSet<>();
         Set<FoldShape.State> states = new LinkedHashSet<>();
+        Subtotals.Cut cut = null;
         List<KeyRoute> candidates = index.routesByKeyAlone();
         candidates.sort(Comparator.comparingInt(route -> -route.keyCount()));
         for (KeyRoute route : candidates) {
@@ -129,6 +138,7 @@ final class SummedRoutes {
                 columns.addAll(read);
                 states.addAll(template.shape.states());
                 routes.add(route);
+                cut = template.stamping == null ? cut : Subtotals.Cut.of(template.stamping, cut);
             }
         }
         if (routes.size() < 2 || !Subtotals.canFit(List.copyOf(states), work.limits)) {
@@ -137,24 +147,28 @@ final class SummedRoutes {
             unpaidBytes = Integer.MAX_VALUE;
             return;
         }
-        Subtotals last = work.subtotals;
+        Subtotals last = work.subtotals.get(scope);
         if (last == null
                 || last.rowCount > 0
                 || !last.columns.equals(List.copyOf(columns))
-                || !last.states.equals(List.copyOf(states))) {
-            work.subtotals = new Subtotals(List.copyOf(columns), List.copyOf(states));
+                || !last.states.equals(List.copyOf(states))
+                || !Objects.equals(last.cut, cut)) {
+            work.subtotals.put(scope, new Subtotals(List.copyOf(columns), cut, List.copyOf(states)));
         }
-        subtotals = work.subtotals;
+        subtotals = work.subtotals.get(scope);
         routes.forEach(route -> route.setClosed(true));
         into = destinations;
     }
 
-    /** Adds the columns that it tests and groups by. */
+    /** Adds the columns that it tests and groups by, but for the stamp. */
     private static boolean canTakeSubtotals(Template template, Expr key, Set<Expr.Input> columns) {
-        if (!template.isExact || !template.lane.hasWindows() || template.cutoff != null || template.shape.packsRows()) {
+        if (!template.isExact || !template.lane.hasWindows() || template.shape.packsRows()) {
             return false;
         }
         List<Expr> keys = new ArrayList<>(template.shape.columns());
+        if (template.stamping != null) {
+            keys.remove(0);
+        }
         keys.add(0, key);
         keys.forEach(expr -> Exprs.collectInputs(expr, columns));
         return columns.size() <= Subtotals.MOST_COLUMNS

@@ -95,9 +95,17 @@ final class Sweep {
     }
 
     boolean isFull() {
-        long aheadAt = Lane.WHOLE_SECONDS.epochEnd(latest) - AHEAD_MS;
-        return rows.count >= (earliest < aheadAt && aheadAt <= latest ? 1 + mostRows / 4 : mostRows)
+        boolean nearsEnd = nearsEndOf(Lane.WHOLE_SECONDS);
+        for (Lane lane : lanes) {
+            nearsEnd |= lane.isShifted() && nearsEndOf(lane);
+        }
+        return rows.count >= (nearsEnd ? 1 + mostRows / 4 : mostRows)
                 || (hasRows() && work.sweeps.waitingBytes() > mostBytes());
+    }
+
+    private boolean nearsEndOf(Lane lane) {
+        long aheadAt = lane.closingAfter(latest) - AHEAD_MS;
+        return earliest < aheadAt && aheadAt <= latest;
     }
 
     /** Whether rows for these folds could wait with those that do. */

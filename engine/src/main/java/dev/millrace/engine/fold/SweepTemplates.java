@@ -25,7 +25,7 @@ final class SweepTemplates {
     private Template find(Template own) {
         List<ColumnType> types = own.shape.columns().stream().map(Expr::type).toList();
         return byKey.computeIfAbsent(new Template.Swept(own.lane, types), key -> {
-            all.add(new Template(all.size(), own.lane, key, null, own.shape, own.programs));
+            all.add(new Template(all.size(), own.lane, key, null, null, own.shape, own.programs));
             return all.get(all.size() - 1);
         });
     }

@@ -1,5 +1,10 @@
 package dev.millrace.engine.fold;
 
+import dev.millrace.sql.plan.Timing;
+import dev.millrace.sql.plan.QueryPlan;
+import dev.millrace.records.Watermark;
+import dev.millrace.engine.time.WindowGrid;
+import dev.millrace.engine.time.Panes;
 import dev.millrace.engine.KeyRange;
 import dev.millrace.engine.Lane;
 import dev.millrace.engine.aggregate.CellLayout;
@@ -29,6 +34,16 @@ final class Template {
     /** The key of one of the {@link SweepTemplates}. */
     record Swept(Lane lane, List<ColumnType> keyTypes) {}
 
+    record Stamping(Expr.Input stamp, Panes panes) {
+        /** Null unless the plan has groups on measured time. */
+        static @Nullable Stamping of(QueryPlan plan, FoldShape shape) {
+            Watermark rule = Timing.of(plan).watermark();
+            return rule == null || !(plan instanceof QueryPlan.Windowed) || shape.packsRows()
+                    ? null
+                    : new Stamping(new Expr.Input(rule.column(), ColumnType.TIMESTAMP), WindowGrid.of(plan).panes());
+        }
+    }
+
     static final int STATE_WORK = 8;
     private static final int MATCH_WORK = 8;
     private static final int COLUMN_WORK = 3;
@@ -38,6 +53,9 @@ final class Template {
 
     /** Null unless its folds are on measured time. */
     final @Nullable Cutoff cutoff;
+
+    /** Null unless its first key is the end of a pane, and {@link PanedKeys} find that from the stamp. */
+    final @Nullable Stamping stamping;
 
     /** That of its first fold, without the states if it is mixed. */
     final FoldShape shape;
@@ -82,7 +100,8 @@ final class Template {
     /** By the slot of a fold that takes rows. */
     private final Int2ObjectOpenHashMap<BandPlan> plans = new Int2ObjectOpenHashMap<>(0);
 
-    Template(int id, Lane lane, Object key, @Nullable Cutoff cutoff, FoldShape first, Programs programs) {
+    Template(int id, Lane lane, Object key, @Nullable Cutoff cutoff, @Nullable Stamping stamping, FoldShape first, Programs programs) {
+        this.stamping = stamping;
         isSwept = key instanceof Swept;
         isMixed = isSwept || key instanceof AnyStates;
         shape = isMixed ? new FoldShape(first.columns(), List.of()) : first;
@@ -98,6 +117,11 @@ final class Template {
         workOfMatch = MATCH_WORK
                 + (long) COLUMN_WORK * shape.columns().size()
                 + (long) STATE_WORK * (forms.evaluated.size() + forms.gauges.size());
+    }
+
+    /** What its table is given for each key or output. */
+    Expr sourceOf(int column) {
+        return column == 0 && stamping != null ? stamping.stamp : shape.columns().get(column);
     }
 
     void addStates(int slot, FoldShape own) {

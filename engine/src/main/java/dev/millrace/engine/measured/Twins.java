@@ -1,5 +1,6 @@
 package dev.millrace.engine.measured;
 
+import dev.millrace.engine.Lane;
 import dev.millrace.engine.BlockBuilder;
 import dev.millrace.engine.LateRows;
 import dev.millrace.engine.ResultBlock;
@@ -39,6 +40,7 @@ final class Twins {
     /** For a query's id, the unshed queries of its fold that started no later. */
     private final LongFunction<List<FoldReader>> readers;
 
+    private final Lane lane;
     private final RuleChange rules;
 
     /** What this epoch's partials have brought. A handover or an end in the epoch may be told after them, so they wait until it is over. */
@@ -49,7 +51,8 @@ final class Twins {
     private long mergedEpochEnd;
     private long firstEnd = Long.MAX_VALUE;
 
-    Twins(LongFunction<List<FoldReader>> readers, RuleChange rules) {
+    Twins(Lane lane, LongFunction<List<FoldReader>> readers, RuleChange rules) {
+        this.lane = lane;
         this.readers = readers;
         this.rules = rules;
     }
@@ -140,6 +143,9 @@ final class Twins {
     }
 
     private long stepEnd(FoldReader reader, long acceptedAt) {
+        if (lane.hasSeconds()) {
+            return lane.epochEnd(acceptedAt);
+        }
         long stepMs = rules.appliesToRecord(Level8.LATE_ROWS_GO_BY_THEIR_READERS_STEPS, Twin.windowStart(acceptedAt))
                 ? reader.stepMs()
                 : Twin.WINDOW_MS;

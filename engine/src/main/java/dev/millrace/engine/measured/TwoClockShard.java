@@ -103,7 +103,7 @@ public final class TwoClockShard implements WindowShard {
     private final Set<MeasuredStream> fed = new LinkedHashSet<>();
 
     private final Queue<Order> orders = new ArrayDeque<>();
-    private final Twins twins = new Twins(this::readersWith, rules);
+    private final Twins twins;
     private long measuredThrough = Long.MIN_VALUE;
     private long mergedEpochEnd;
 
@@ -112,6 +112,7 @@ public final class TwoClockShard implements WindowShard {
 
     public TwoClockShard(Lane lane, KeyRange keys, WindowLimits limits) {
         this.lane = lane;
+        twins = new Twins(lane, this::readersWith, rules);
         scope = new ShardScope(keys, limits, room);
         onArrival = new Shard(lane, scope);
         onArrival.passOtherEntriesTo(this::takeOther);

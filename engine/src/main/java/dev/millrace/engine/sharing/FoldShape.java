@@ -71,7 +71,7 @@ public record FoldShape(List<Expr> columns, List<State> states) {
         if (rule == null) {
             return shape;
         }
-        Expr paneEnd = WindowGrid.of(plan).paneEndOf(new Expr.Input(rule.column(), ColumnType.TIMESTAMP));
+        Expr paneEnd = WindowGrid.of(plan).panes().endOf(new Expr.Input(rule.column(), ColumnType.TIMESTAMP));
         return new FoldShape(
                 Stream.concat(Stream.of(paneEnd), shape.columns.stream()).toList(), shape.states);
     }

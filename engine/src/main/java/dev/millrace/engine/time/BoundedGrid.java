@@ -1,6 +1,5 @@
 package dev.millrace.engine.time;
 
-import dev.millrace.sql.plan.Expr;
 
 /**
  * Makes a grid safe for any long. It is exact up to a horizon that leaves room for all its sums. Past that there are no windows, and the
@@ -50,7 +49,7 @@ record BoundedGrid(WindowGrid exact) implements WindowGrid {
     }
 
     @Override
-    public Expr paneEndOf(Expr time) {
-        return exact.paneEndOf(time);
+    public Panes panes() {
+        return exact.panes();
     }
 }

@@ -1,6 +1,5 @@
 package dev.millrace.engine.time;
 
-import dev.millrace.sql.plan.Expr;
 
 /** Windows that end with each slide, and start with the period that the slide is in. Every period ends with a slide. */
 record CumulativeGrid(WindowGrid slides, WindowGrid periods) implements WindowGrid {
@@ -45,7 +44,7 @@ record CumulativeGrid(WindowGrid slides, WindowGrid periods) implements WindowGr
     }
 
     @Override
-    public Expr paneEndOf(Expr time) {
-        return slides.paneEndOf(time);
+    public Panes panes() {
+        return slides.panes();
     }
 }

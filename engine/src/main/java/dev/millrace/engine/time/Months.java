@@ -1,7 +1,6 @@
 package dev.millrace.engine.time;
 
 import dev.millrace.records.Limits;
-import dev.millrace.sql.plan.Expr;
 import java.time.LocalDate;
 import java.util.concurrent.TimeUnit;
 
@@ -26,8 +25,8 @@ record Months(long offsetMs) implements TumblingGrid {
 
     /** Panes of a day spare the fold any knowledge of the calendar. */
     @Override
-    public Expr paneEndOf(Expr time) {
-        return new EvenGrid(DAY_MS, DAY_MS, offsetMs % DAY_MS).paneEndOf(time);
+    public Panes panes() {
+        return new EvenGrid(DAY_MS, DAY_MS, offsetMs % DAY_MS).panes();
     }
 
     private LocalDate firstDayOf(long time) {

@@ -1,7 +1,6 @@
 package dev.millrace.engine.time;
 
 import dev.millrace.sql.plan.Cadence;
-import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.sql.plan.Timing;
 
@@ -61,10 +60,7 @@ public sealed interface WindowGrid permits EvenGrid, ZonedDays, TumblingGrid, Cu
         return end;
     }
 
-    /**
-     * The end of the <em>pane</em> that holds an instant, which is not negative. No window starts or ends inside a pane.
-     */
-    Expr paneEndOf(Expr time);
+    Panes panes();
 
     /** For a query over these windows, of which those that start before this are partial: a window of its own is if it starts before the answer. */
     default long lastPartialEnd(long completeFrom) {

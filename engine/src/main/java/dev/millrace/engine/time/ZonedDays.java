@@ -1,6 +1,5 @@
 package dev.millrace.engine.time;
 
-import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.ZoneHistory;
 import java.time.Instant;
 import java.time.LocalDateTime;
@@ -70,9 +69,9 @@ final class ZonedDays implements WindowGrid {
 
     /** Panes of the grain, usually an hour, spare the fold any knowledge of zones. */
     @Override
-    public Expr paneEndOf(Expr time) {
+    public Panes panes() {
 
-        return new EvenGrid(grainMs, grainMs, 0).paneEndOf(time);
+        return new EvenGrid(grainMs, grainMs, 0).panes();
     }
 
     @Override

@@ -1,6 +1,5 @@
 package dev.millrace.engine.time;
 
-import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.ZoneHistory;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -49,8 +48,8 @@ final class ZonedHours implements TumblingGrid {
     }
 
     @Override
-    public Expr paneEndOf(Expr time) {
-        return new EvenGrid(grainMs, grainMs, 0).paneEndOf(time);
+    public Panes panes() {
+        return new EvenGrid(grainMs, grainMs, 0).panes();
     }
 
     @Override

@@ -127,7 +127,11 @@ final class CountedOrToldTest {
     @Test
     void withNoFaultOnlyLateRowsAreTold() {
         start(3, dice -> Shape.ofNodes(3));
-        world.runFor(20_000);
+        world.runFor(16_000);
+        // The replacements that are drawn may all be the replay's, which wait for its wrong stamps.
+        await(() -> !defining);
+        define(Tracer.replaced(live.name, 1_000).sql());
+        world.runFor(4_000);
         finish(() -> true);
 
         assertThat(changes).noneMatch(change -> change instanceof Change.WatermarkHeld);

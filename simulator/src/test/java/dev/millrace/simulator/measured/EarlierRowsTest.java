@@ -92,14 +92,14 @@ final class EarlierRowsTest {
         assertThat(desk.notices("other")).isEmpty();
     }
 
-    /** With this delay, windows may close every 200 ms, and the input keeps a count for each such step. */
+    /** With this delay, windows may close at each whole second and 600 ms past it, and the input keeps a count for each such step. */
     @Test
     void norOfThoseInAnotherStepOfTheSameSecond() {
         desk.sql("CREATE STREAM t (ts TIMESTAMP, WATERMARK FOR ts AS accepted_at - INTERVAL '600 ms');"
                 + count("under", "HOP(t, ts, INTERVAL '1 s', INTERVAL '30 s')"));
         desk.world.runFor(5_050 - desk.now() % 1_000);
         desk.send("t", null, "{\"ts\":%d}".formatted(desk.now() - 90_000));
-        desk.world.runFor(400);
+        desk.world.runFor(600);
         desk.send("t", null, "{\"ts\":%d}".formatted(desk.now() - 3_000));
         desk.world.runFor(2_000);
         desk.sql(copy("under"));

@@ -90,7 +90,7 @@ final class Family {
         if (!first.isForked()
                 || (lane.epochStart(batches.get(0).ref().acceptedAt()) >= foldsUntil && !lane.isHeavy())
                 || isBehind()
-                || line.queue.liveWaitMs() >= Math.max(LONGEST_WAIT_MS, lane.epochEnd(0) - lane.epochStart(0))) {
+                || line.queue.liveWaitMs() >= Math.max(LONGEST_WAIT_MS, lane.epochMs())) {
             return;
         }
         List<LoadedBatch> needed = batches.stream()

@@ -205,22 +205,28 @@ final class FoldTask {
                 && leftMs > 0
                 && ((next == inputs.size()
                                 && !hasTail(partial.lane)
+                                && isAwaited(partial)
                                 && (bench.takeTurnToGoAhead(partial, leftMs) || leftMs <= tickPeriodMs))
                         || bench.isWorthSending(partial, leftMs, spareShare));
     }
 
+    /** It is not if its epoch ends so long before any windows close that it will be there in good time. */
+    private static boolean isAwaited(OpenPartial partial) {
+        return partial.lane.closingAfter(partial.epochEnd - 1) - partial.epochEnd <= Shadows.TAIL_MS;
+    }
+
     private boolean hasTail(Lane lane) {
-        return sending == Sending.SHADOWED && lane == Lane.WHOLE_SECONDS;
+        return sending == Sending.SHADOWED && lane.hasSeconds();
     }
 
     private OpenPartial.Name nameOf(Lane lane, Input input) {
         long acceptedAt = input.ref().acceptedAt();
         long end = lane.epochEnd(acceptedAt);
-        long tailStart = Shadows.tailStart(acceptedAt);
+        long tailStart = Shadows.tailStart(lane, acceptedAt);
         return new OpenPartial.Name(
                 lane,
                 end,
-                hasTail(lane) && acceptedAt < tailStart ? tailStart : end,
+                hasTail(lane) && acceptedAt < tailStart ? Math.min(tailStart, end) : end,
                 sending == Sending.AS_SHADOW ? input.ref().entryNode() : OpenPartial.ANY_NODE);
     }
 

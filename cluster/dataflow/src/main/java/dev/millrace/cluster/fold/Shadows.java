@@ -39,15 +39,17 @@ public final class Shadows {
         return headway.spareShare() >= 1;
     }
 
-    /** When the tail of this instant's second begins. */
-    static long tailStart(long acceptedAt) {
-        return Lane.WHOLE_SECONDS.epochEnd(acceptedAt) - TAIL_MS;
+    /** When the tail of this instant's second begins, in a lane of seconds. */
+    static long tailStart(Lane lane, long acceptedAt) {
+        return lane.closingAfter(acceptedAt) - TAIL_MS;
     }
 
     /** What a shadow folds a batch for. */
     static Scope scopeAt(long acceptedAt) {
-        return acceptedAt < tailStart(acceptedAt)
-                ? Scope.FOUNDING.in(~TickBatch.bitOf(Lane.WHOLE_SECONDS))
-                : Scope.FOUNDING;
+        int beforeTails = 0;
+        for (Lane lane : Lane.OF_SECONDS) {
+            beforeTails |= acceptedAt < tailStart(lane, acceptedAt) ? TickBatch.bitOf(lane) : 0;
+        }
+        return Scope.FOUNDING.in(~beforeTails);
     }
 }

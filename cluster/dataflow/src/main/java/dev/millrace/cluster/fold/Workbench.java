@@ -47,7 +47,7 @@ final class Workbench {
         /** At a high rate the last few ticks meet nearly every group again, so all would be merged twice and be no sooner. */
         boolean rulesOut(OpenPartial partial) {
             long epochs = 4 * restBytes > 3 * bulkBytes ? EPOCHS_AFTER_A_VAIN_TRY : 0;
-            return partial.epochEnd - epochEnd <= epochs * partial.lane.epochEnd(0);
+            return partial.epochEnd - epochEnd <= epochs * partial.lane.epochMs();
         }
     }
 
@@ -105,7 +105,7 @@ final class Workbench {
 
     private long takesMs(OpenPartial partial) {
         long bytes = usualBytes.getOrDefault(partial.lane, 4 * partial.fold.bytes());
-        return Math.min(bytes / bytesPerMs, partial.lane.epochEnd(0) / 4);
+        return Math.min(bytes / bytesPerMs, partial.lane.epochMs() / 4);
     }
 
     void onFinished(LanePartial partial) {

@@ -67,7 +67,7 @@ public final class Reducer implements Ticks.Listener {
         }
         Member self = ticks.self();
         if (self != null) {
-            Lane.ORDINARY.forEach(lane -> follow(lane, lane.epochEnd(tick.acceptedAt()), self));
+            view.lanes().forEach(lane -> follow(lane, lane.epochEnd(tick.acceptedAt()), self));
         }
         previousTime = tick.time();
         if (!reductions.isEmpty() || !sent.isEmpty()) {

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.shards;
 
+import dev.millrace.cluster.view.HeavyLane;
 import dev.millrace.cluster.coverage.LanePartial;
 import dev.millrace.cluster.delivery.ShardResults;
 import dev.millrace.cluster.reruns.Chaser;
@@ -162,7 +163,9 @@ final class Replica {
     long lagMs() {
         boolean awaitsSeal = run == null ? shard.lane().hasWindows() : run.awaitsSeal();
         long due = shard.lane().epochStart(awaitsSeal ? view.sealedThrough() : view.time());
-        return isFinished() ? 0 : Math.max(0, due - Math.max(resultsThrough, edge()));
+        HeavyLane opened = view.heavyLane(shard.lane());
+        long began = fork == null && opened != null ? opened.openedAt() : edge();
+        return isFinished() ? 0 : Math.max(0, due - Math.max(resultsThrough, began));
     }
 
     NodeReport.ShardProgress progress() {

@@ -250,9 +250,8 @@ final class ShardRun {
         endTurnIfIdle();
         windows.flush();
         meter.review(advancedTo);
-        // But for those of twins, no window ends inside an epoch, so subscribers can be told of progress through a long
-        // one.
-        long nextEnd = Math.min(shard.lane().epochEnd(advancedTo), reader.nextTwinEnd());
+        // Few windows end inside an epoch, so subscribers can be told of progress through a long one.
+        long nextEnd = Math.min(shard.lane().nextPlaceAfter(advancedTo), reader.nextTwinEnd());
         long quietThrough = Math.min(reader.sealedThrough(), nextEnd - 1);
         windows.passTime(quietThrough - Math.floorMod(quietThrough, PROGRESS_STEP_MS));
         long epochEnd = shard.lane().epochEnd(advancedTo);

@@ -19,7 +19,7 @@ final class FeedMessages {
 
     /** Whether a {@link Gathering} waits for this span, even if it is empty. */
     static boolean endsASecond(ShardId shard, long from, long to) {
-        return shard.lane() == Lane.WHOLE_SECONDS
+        return shard.lane().hasSeconds()
                 && !shard.isForked()
                 && shard.lane().epochStart(to) > from;
     }

@@ -71,7 +71,7 @@ final class Feeds {
         secondsFromSpares += isPrimary ? 0 : 1;
         gathering.take(
                 races.haveRoom()
-                        || ShardId.allOf(Lane.WHOLE_SECONDS)
+                        || ShardId.allOf(first.shard().lane())
                                 .map(feeds::get)
                                 .allMatch(feed -> feed == null || feed.equals(first) || feed.position() >= end),
                 dispatch);

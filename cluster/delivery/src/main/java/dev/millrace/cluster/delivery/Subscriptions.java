@@ -162,7 +162,7 @@ final class Subscriptions implements Ticks.Listener {
 
     @Override
     public void onTick(Tick tick) {
-        for (Lane lane : Lane.ORDINARY) {
+        for (Lane lane : view.lanes()) {
             if (lane.epochStart(tick.time()) > lastTickTime) {
                 environment.timings().reach(Timings.Stage.TICK, lane, lane.epochStart(tick.time()));
             }

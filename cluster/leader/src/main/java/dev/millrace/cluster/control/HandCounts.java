@@ -1,5 +1,6 @@
 package dev.millrace.cluster.control;
 
+import java.util.EnumMap;
 import dev.millrace.cluster.ticks.PartialSizes;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.RoutePlan;
@@ -81,13 +82,10 @@ final class HandCounts {
         time = now;
         List<Way> bundles = new ArrayList<>();
         List<Way> dealt = new ArrayList<>();
+        Map<Lane, List<long[]>> folders = new EnumMap<>(Lane.class);
+        sizes.forEach(node -> node.lanes().forEach(own -> folders.computeIfAbsent(own.lane(), absent -> new ArrayList<>()).add(own.bytes())));
         for (Lane lane : Lane.ORDINARY) {
-            List<long[]> folders = sizes.stream()
-                    .flatMap(each -> each.lanes().stream())
-                    .filter(each -> each.lane() == lane)
-                    .map(PartialSizes.OfLane::bytes)
-                    .toList();
-            reviewLane(new Load(lane, folders, nodes), current, bundles, dealt);
+            reviewLane(new Load(lane, folders.getOrDefault(lane, List.of()), nodes), current, bundles, dealt);
         }
         int forBundles =
                 bundles.stream().mapToInt(way -> way.seats().get(0) + 1).max().orElse(0);
@@ -185,7 +183,7 @@ final class HandCounts {
             this.lane = lane;
             this.nodes = nodes;
             folders = bytesByFolder.size();
-            epochMs = lane.closesEveryTick() ? USUAL_TICK_MS : lane.epochEnd(0);
+            epochMs = lane.closesEveryTick() ? USUAL_TICK_MS : lane.epochMs();
             handBytes = Math.min(HAND_BYTES, HAND_BYTES_A_MS * epochMs);
             for (long[] ofFolder : bytesByFolder) {
                 Arrays.setAll(bytes, partition -> bytes[partition] + ofFolder[partition]);
@@ -231,7 +229,7 @@ final class HandCounts {
                 return folders == 0 ? 0 : 1;
             }
             long replicas = Math.min(nodes, partitions.size() * ClusterView.COPIES);
-            int least = lane == Lane.WHOLE_SECONDS ? LEAST_FOLDERS_FOR_BUNDLES_OF_SECONDS : LEAST_FOLDERS_FOR_BUNDLES;
+            int least = lane.hasSeconds() ? LEAST_FOLDERS_FOR_BUNDLES_OF_SECONDS : LEAST_FOLDERS_FOR_BUNDLES;
             boolean gains = folders >= least
                     && folders * replicas >= LEAST_GAIN * RoutePlan.COPIES * (count * folders + replicas);
             return gains ? (int) count : 0;

@@ -98,7 +98,7 @@ final class NodeHealth {
         Map<Integer, Long> excessMs = excessOverMostMs();
         Set<Integer> plainlySlow = slowerBy(PeerHealth.STUCK_MS, excessMs);
         long scatterMs = TIMES_USUAL * reports.median(view, NodeHealth::slownessMs);
-        ShardId.ORDINARY.forEach(shard -> addTrailingReplicas(shard, scatterMs, plainlySlow));
+        view.lanes().stream().flatMap(ShardId::allOf).forEach(shard -> addTrailingReplicas(shard, scatterMs, plainlySlow));
         Set<Integer> slow = slowerBy(SLOWER_BY_MS, excessMs);
         slow.addAll(plainlySlow);
         for (Member member : active) {
@@ -248,7 +248,7 @@ final class NodeHealth {
         ToLongFunction<Member> overdueMs = member -> Math.max(
                 0,
                 Objects.requireNonNull(reports.progressOf(member, shard)).lagMs()
-                        - shard.lane().epochEnd(0));
+                        - shard.lane().epochMs());
         long bestMs = replicas.stream().mapToLong(overdueMs).min().orElse(0);
         replicas.stream()
                 .filter(member -> overdueMs.applyAsLong(member) > 2 * bestMs + TRAILING_BY_MS + scatterMs)

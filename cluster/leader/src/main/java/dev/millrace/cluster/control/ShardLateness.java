@@ -21,10 +21,10 @@ final class ShardLateness {
 
     long review(ClusterView view, Reports reports) {
         long worstMs = 0;
-        for (Lane lane : Lane.ORDINARY) {
+        for (Lane lane : view.lanes()) {
             LongStream lags = ShardId.allOf(lane).flatMapToLong(shard -> reports.lagMs(shard, view).stream());
             // A shard lags by a whole epoch from the moment that one ends.
-            long epochMs = Math.max(lane.epochEnd(0), view.topology().tickPeriodMs());
+            long epochMs = Math.max(lane.epochMs(), view.topology().tickPeriodMs());
             worstMs = Math.max(worstMs, Housekeeping.reachedBy(ClusterView.PARTITIONS / 2 + 1, lags) - epochMs);
         }
         recentMs[next] = Math.max(0, worstMs - ALLOWED_MS);

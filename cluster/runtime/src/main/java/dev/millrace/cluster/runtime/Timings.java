@@ -77,7 +77,7 @@ public final class Timings {
         long ageMs = clock.wallMs() - epochEnd;
         Objects.requireNonNull(Objects.requireNonNull(stages.get(stage)).get(lane))
                 .add(ageMs * 1000);
-        if (lane == Lane.WHOLE_SECONDS && ageMs >= 0) {
+        if (lane.hasSeconds() && ageMs >= 0) {
             switch (stage) {
                 case TICK -> lastTick = new Passing(epochEnd, new Slowest.Hop("tick", ageMs, peer));
                 case PARTIAL_ARRIVED ->
@@ -91,7 +91,7 @@ public final class Timings {
 
     /** A replica on this node has its windows, whether or not it is the primary. */
     public void onClosed(Lane lane, int partition, long epochEnd) {
-        if (lane == Lane.WHOLE_SECONDS) {
+        if (lane.hasSeconds()) {
             slowest.note(
                     "shard " + partition,
                     epochEnd,

@@ -282,6 +282,13 @@ public final class ClusterView {
                 .toList();
     }
 
+    /** The lanes that have founding shards. */
+    public List<Lane> lanes() {
+        return Lane.ORDINARY.stream()
+                .filter(lane -> !lane.opensOnDemand() || heavyLane(lane) != null)
+                .toList();
+    }
+
     public RoutePlans routes() {
         return routes;
     }

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.view;
 
+import dev.millrace.engine.Lane;
 import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.Twin;
 import dev.millrace.records.Name;
@@ -179,11 +180,15 @@ public record QueryInfo(
                         ended == null ? 0 : ended.roots().endAt(view.time(), view)));
     }
 
-    /** How far its shard must have come to have closed all that this time closes. Only a watermark on the data closes windows inside an epoch. */
+    /** How far its shard must have come to have closed all that this time closes. Only measured time closes windows inside an epoch. */
     public long lastClosing(long time) {
-        return clock() instanceof WindowClock.OfData
-                ? time
-                : registration.lane().epochStart(time);
+        if (clock() instanceof WindowClock.OfData) {
+            return time;
+        }
+        Lane lane = registration.lane();
+        return lane.hasSeconds() && clock().unheld() instanceof WindowClock.Behind behind
+                ? Math.max(lane.epochStart(time), time - Math.floorMod(time - behind.delayMs(), lane.epochMs()))
+                : lane.epochStart(time);
     }
 
     /** The first such place after this time. */

@@ -125,7 +125,7 @@ public final class Topology {
 
     /** How many replicas close an epoch before this one does. Only whole seconds are taken in {@link Turns}. */
     public int turnOf(String address, ShardId shard) {
-        return shard.lane() == Lane.WHOLE_SECONDS ? turns.get().of(address, shard.partition()) : 0;
+        return shard.lane().hasSeconds() ? turns.get().of(address, shard.partition()) : 0;
     }
 
     /** How long after an epoch's end this replica's turn comes. */
