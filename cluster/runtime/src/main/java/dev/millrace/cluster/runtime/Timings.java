@@ -44,7 +44,9 @@ public final class Timings {
         static final Passing NONE = new Passing(0, new Slowest.Hop("", 0));
     }
 
-    private static final List<Lane> LANES = List.of(Lane.values());
+    /** A shifted lane's epochs count as whole seconds', if windows wait for them. */
+    private static final List<Lane> LANES =
+            Stream.of(Lane.values()).filter(lane -> !lane.isShifted()).toList();
 
     private final Clock clock;
     private final Map<Stage, Map<Lane, Histogram>> stages = new EnumMap<>(Stage.class);
@@ -74,8 +76,11 @@ public final class Timings {
 
     /** {@code peer} is the node that this one was waiting for. */
     public void reach(Stage stage, Lane lane, long epochEnd, @Nullable String peer) {
+        if (lane.isShifted() && !lane.closesAt(epochEnd)) {
+            return;
+        }
         long ageMs = clock.wallMs() - epochEnd;
-        Objects.requireNonNull(Objects.requireNonNull(stages.get(stage)).get(lane))
+        Objects.requireNonNull(Objects.requireNonNull(stages.get(stage)).get(lane.isShifted() ? Lane.WHOLE_SECONDS : lane))
                 .add(ageMs * 1000);
         if (lane.hasSeconds() && ageMs >= 0) {
             switch (stage) {
@@ -91,7 +96,7 @@ public final class Timings {
 
     /** A replica on this node has its windows, whether or not it is the primary. */
     public void onClosed(Lane lane, int partition, long epochEnd) {
-        if (lane.hasSeconds()) {
+        if (lane.hasSeconds() && lane.closesAt(epochEnd)) {
             slowest.note(
                     "shard " + partition,
                     epochEnd,
