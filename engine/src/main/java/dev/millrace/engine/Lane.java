@@ -1,11 +1,11 @@
 package dev.millrace.engine;
 
-import java.util.stream.Stream;
 import dev.millrace.records.Watermark;
 import dev.millrace.sql.plan.Cadence;
 import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.sql.plan.Timing;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A class of queries with its own coverage and window state, so that one class cannot hold up another.

@@ -1,8 +1,5 @@
 package dev.millrace.engine;
 
-import dev.millrace.sql.plan.RowScope;
-import java.util.SplittableRandom;
-import dev.millrace.records.encoding.RowsWriter;
 import dev.millrace.engine.expression.Effort;
 import dev.millrace.engine.expression.Evaluator;
 import dev.millrace.engine.table.Joins;
@@ -10,8 +7,10 @@ import dev.millrace.engine.table.Tables;
 import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.encoding.RowsReader;
+import dev.millrace.records.encoding.RowsWriter;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.RowScope;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -23,6 +22,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Random;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -102,8 +102,11 @@ public final class EngineBenchmark {
         unstamped = TestStream.of(0, workload.columns());
         stream = DELAY_MS == 0
                 ? unstamped
-                : TestStream.of(0, workload.columns()
-                        + ", stamp TIMESTAMP, WATERMARK FOR stamp AS accepted_at - INTERVAL '%d ms'".formatted(DELAY_MS));
+                : TestStream.of(
+                        0,
+                        workload.columns()
+                                + ", stamp TIMESTAMP, WATERMARK FOR stamp AS accepted_at - INTERVAL '%d ms'"
+                                        .formatted(DELAY_MS));
         decoded = new ColumnBatch(stream.schema().types());
         for (int i = 0; i < Math.min(MOST_DISTINCT_ROWS, 4 * workload.recordsPerSecond()) / BATCH_ROWS; i++) {
             batches.add(unstamped.encode(Stream.generate(() -> workload.record().apply(random))
@@ -115,17 +118,20 @@ public final class EngineBenchmark {
                     i,
                     START,
                     PARTITIONS,
-                    DELAY_MS == 0 ? workload.select().apply(i, random) : workload.select().apply(i, random).replace(", accepted_at,", ", stamp,"),
+                    DELAY_MS == 0
+                            ? workload.select().apply(i, random)
+                            : workload.select().apply(i, random).replace(", accepted_at,", ", stamp,"),
                     name -> tables.byName().containsKey(name.key())
                             ? tables.byName().get(name.key()).schema()
                             : stream.schema()));
         }
         for (Lane lane : Lane.ORDINARY) {
             if (!lane.isShifted() || lane == Lane.ofSecondsBehind(DELAY_MS)) {
-            shards.put(
-                    lane,
-                    Stream.generate(() -> newShard(lane)).limit(PARTITIONS).toList());
-        }}
+                shards.put(
+                        lane,
+                        Stream.generate(() -> newShard(lane)).limit(PARTITIONS).toList());
+            }
+        }
     }
 
     public static void main(String[] names) {
@@ -292,7 +298,17 @@ public final class EngineBenchmark {
             }
             Bytes batch = stamped(batches.get((int) (offset / BATCH_ROWS % batches.size())));
             graphs.get(thread)
-                    .fold(new LoggedRows(0, stream.schema(), now - 1, offset, batch, new int[0], DELAY_MS == 0 ? 0 : now - 1 - DELAY_MS), tables, open);
+                    .fold(
+                            new LoggedRows(
+                                    0,
+                                    stream.schema(),
+                                    now - 1,
+                                    offset,
+                                    batch,
+                                    new int[0],
+                                    DELAY_MS == 0 ? 0 : now - 1 - DELAY_MS),
+                            tables,
+                            open);
             offset += BATCH_ROWS;
         }
         costs.fold += cpuNanos() - costs.stamping - started;
@@ -310,7 +326,8 @@ public final class EngineBenchmark {
         RowsReader reader = new RowsReader(types);
         RowsWriter writer = new RowsWriter(stream.schema().types());
         for (reader.reset(batch); reader.next(decoded, wanted); writer.write(decoded)) {
-            Arrays.setAll(decoded.column(types.size()).longs, row -> now - LEAST_AGE_MS - ages.nextInt(DISORDER_MS + 1));
+            Arrays.setAll(
+                    decoded.column(types.size()).longs, row -> now - LEAST_AGE_MS - ages.nextInt(DISORDER_MS + 1));
         }
         Bytes rows = writer.finish().bytes();
         costs.stamping += cpuNanos() - started;

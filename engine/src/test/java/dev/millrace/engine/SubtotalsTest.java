@@ -1,6 +1,5 @@
 package dev.millrace.engine;
 
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.records.encoding.RowsReader;
@@ -8,6 +7,7 @@ import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.testkit.OwnHeap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -136,7 +136,8 @@ class SubtotalsTest {
     void fewKeysCostLessOnMeasuredTimeToo() {
         addTotalsOnBothClocks();
         Random random = new Random(1);
-        List<Object[]> few = rows(40_000, i -> stamped(row(random.nextInt(100), 1, random), NOW - random.nextInt(1500)));
+        List<Object[]> few =
+                rows(40_000, i -> stamped(row(random.nextInt(100), 1, random), NOW - random.nextInt(1500)));
         long onBoth = fold(few, SMALL_BATCH).work - fold(few, few.size()).work;
         selects.removeIf(select -> select.contains("(s, ts,"));
         assertThat(onBoth).isGreaterThan((fold(few, SMALL_BATCH).work - fold(few, few.size()).work) * 3 / 2);
@@ -150,9 +151,11 @@ class SubtotalsTest {
         Random random = new Random(seed);
         int spreadMs = List.of(1, 1500, 40_000).get(seed % 3);
         int gap = List.of(5000, 1_000_000).get(random.nextInt(2));
-        check(rows(40_000, i -> stamped(
-                row(random.nextInt(60), random.nextInt(1000) / 8.0, random),
-                random.nextInt(gap) == 0 ? -1 : NOW + i / 10 - random.nextInt(spreadMs))));
+        check(rows(
+                40_000,
+                i -> stamped(
+                        row(random.nextInt(60), random.nextInt(1000) / 8.0, random),
+                        random.nextInt(gap) == 0 ? -1 : NOW + i / 10 - random.nextInt(spreadMs))));
     }
 
     private void addTotalsOnBothClocks() {

@@ -52,7 +52,8 @@ record TestStream(int id, Schema schema) {
 
     private RegisteredQuery registered(long queryId, long startsAt, int partitions, QueryPlan plan) {
         byte[] encoded = Codec.of(QueryPlan.class).encode(plan).toArray();
-        return new RegisteredQuery(queryId, id, Lane.cheapestFor(plan), Engine.partitionOf(plan, partitions), startsAt, encoded);
+        return new RegisteredQuery(
+                queryId, id, Lane.cheapestFor(plan), Engine.partitionOf(plan, partitions), startsAt, encoded);
     }
 
     static String hop(long slideMs, long sizeMs) {

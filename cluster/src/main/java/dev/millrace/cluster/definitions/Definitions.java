@@ -49,7 +49,9 @@ final class Definitions {
 
     /** For a new query, when the log is at this level. */
     static Lane laneOf(QueryPlan plan, int level) {
-        return level >= Level10.SECONDS_END_WHERE_THEIR_WINDOWS_CLOSE.edition().level() ? Lane.cheapestFor(plan) : Lane.of(plan);
+        return level >= Level10.SECONDS_END_WHERE_THEIR_WINDOWS_CLOSE.edition().level()
+                ? Lane.cheapestFor(plan)
+                : Lane.of(plan);
     }
 
     /** Gives what the statement has added. */

@@ -52,7 +52,7 @@ record Inventory(
         Set<Integer> alteredRetentions,
         List<ListedSink> sinks,
         Owners owners,
- int level) {
+        int level) {
     static Inventory of(ClusterView view) {
         Catalog catalog = view.catalog();
         NavigableMap<Integer, StreamInfo> streams = new TreeMap<>();
@@ -103,7 +103,7 @@ record Inventory(
                 streams.keySet().stream().filter(view.retentions()::wasAltered).collect(Collectors.toSet()),
                 ListedSink.allIn(view),
                 view.owners().copy(),
- view.level());
+                view.level());
     }
 
     /** A query gets a new id when it moves, which must not change its place in a listing. */

@@ -103,7 +103,8 @@ final class Survey {
 
     /** A replica that has yet to give any results counts its lag from time 0, and its node is not ready. */
     private long behindMs() {
-        return view.lanes().stream().flatMap(ShardId::allOf)
+        return view.lanes().stream()
+                .flatMap(ShardId::allOf)
                 .mapToLong(shard -> reports.lagMs(shard, view).orElse(0))
                 .filter(lagMs -> lagMs < view.time() / 2)
                 .max()

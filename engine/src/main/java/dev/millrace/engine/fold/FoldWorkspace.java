@@ -1,6 +1,5 @@
 package dev.millrace.engine.fold;
 
-import dev.millrace.sql.plan.RowScope;
 import dev.millrace.engine.FoldLimits;
 import dev.millrace.engine.Lane;
 import dev.millrace.engine.aggregate.Merges;
@@ -13,6 +12,7 @@ import dev.millrace.engine.match.WordList;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.ColumnVector;
 import dev.millrace.records.wire.ByteWriter;
+import dev.millrace.sql.plan.RowScope;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.EnumMap;
 import java.util.Map;
@@ -105,7 +105,10 @@ final class FoldWorkspace {
     }
 
     long bufferBytes() {
-        return unseen.view().array().length + subtotals.values().stream().mapToLong(Subtotals::retainedBytes).sum();
+        return unseen.view().array().length
+                + subtotals.values().stream()
+                        .mapToLong(Subtotals::retainedBytes)
+                        .sum();
     }
 
     /** Matching keeps the text of the last rows that it saw. */

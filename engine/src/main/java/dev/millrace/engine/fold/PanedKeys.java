@@ -164,7 +164,8 @@ final class PanedKeys implements Grouping {
 
     @Override
     public long retainedBytes() {
-        long bytes = (long) Integer.BYTES * listed.elements().length + ownKey.view().array().length;
+        long bytes =
+                (long) Integer.BYTES * listed.elements().length + ownKey.view().array().length;
         for (Sheet sheet : sheets) {
             bytes += sheet.grouping.retainedBytes();
         }
@@ -228,7 +229,13 @@ final class PanedKeys implements Grouping {
     }
 
     private static void assignTaken(
-            Grouping grouping, ColumnVector[] keys, int[] rows, int[] slots, int count, int[] cells, FoldWorkspace work) {
+            Grouping grouping,
+            ColumnVector[] keys,
+            int[] rows,
+            int[] slots,
+            int count,
+            int[] cells,
+            FoldWorkspace work) {
         Scratch scratch = work.paned();
         int[] positions = scratch.takenPositions;
         for (int i = 0; i < count; i++) {

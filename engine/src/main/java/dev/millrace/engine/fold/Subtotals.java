@@ -1,9 +1,5 @@
 package dev.millrace.engine.fold;
 
-import org.jspecify.annotations.Nullable;
-import java.util.LinkedHashSet;
-import java.util.Set;
-import dev.millrace.sql.plan.Cadence;
 import dev.millrace.engine.FoldLimits;
 import dev.millrace.engine.aggregate.Arguments;
 import dev.millrace.engine.aggregate.CellLayout;
@@ -16,10 +12,14 @@ import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.ColumnVector;
 import dev.millrace.records.encoding.TextPool;
+import dev.millrace.sql.plan.Cadence;
 import dev.millrace.sql.plan.Expr;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Rows added up by one or two columns, before any filter has seen them. Each distinct pair of values is a <em>group</em>, with a cell and a copy of its first row.

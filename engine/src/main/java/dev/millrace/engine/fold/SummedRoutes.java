@@ -1,6 +1,5 @@
 package dev.millrace.engine.fold;
 
-import dev.millrace.sql.plan.RowScope;
 import dev.millrace.engine.Lane;
 import dev.millrace.engine.match.Filters;
 import dev.millrace.engine.match.KeyRoute;
@@ -11,6 +10,7 @@ import dev.millrace.engine.sharing.Exprs;
 import dev.millrace.engine.sharing.FoldShape;
 import dev.millrace.records.ColumnType;
 import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.RowScope;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;

@@ -1,10 +1,5 @@
 package dev.millrace.engine.fold;
 
-import dev.millrace.sql.plan.Timing;
-import dev.millrace.sql.plan.QueryPlan;
-import dev.millrace.records.Watermark;
-import dev.millrace.engine.time.WindowGrid;
-import dev.millrace.engine.time.Panes;
 import dev.millrace.engine.KeyRange;
 import dev.millrace.engine.Lane;
 import dev.millrace.engine.aggregate.CellLayout;
@@ -12,8 +7,13 @@ import dev.millrace.engine.match.MatchSink;
 import dev.millrace.engine.match.Slots;
 import dev.millrace.engine.sharing.Cutoff;
 import dev.millrace.engine.sharing.FoldShape;
+import dev.millrace.engine.time.Panes;
+import dev.millrace.engine.time.WindowGrid;
 import dev.millrace.records.ColumnType;
+import dev.millrace.records.Watermark;
 import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.QueryPlan;
+import dev.millrace.sql.plan.Timing;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -40,7 +40,9 @@ final class Template {
             Watermark rule = Timing.of(plan).watermark();
             return rule == null || !(plan instanceof QueryPlan.Windowed) || shape.packsRows()
                     ? null
-                    : new Stamping(new Expr.Input(rule.column(), ColumnType.TIMESTAMP), WindowGrid.of(plan).panes());
+                    : new Stamping(
+                            new Expr.Input(rule.column(), ColumnType.TIMESTAMP),
+                            WindowGrid.of(plan).panes());
         }
     }
 
@@ -100,7 +102,14 @@ final class Template {
     /** By the slot of a fold that takes rows. */
     private final Int2ObjectOpenHashMap<BandPlan> plans = new Int2ObjectOpenHashMap<>(0);
 
-    Template(int id, Lane lane, Object key, @Nullable Cutoff cutoff, @Nullable Stamping stamping, FoldShape first, Programs programs) {
+    Template(
+            int id,
+            Lane lane,
+            Object key,
+            @Nullable Cutoff cutoff,
+            @Nullable Stamping stamping,
+            FoldShape first,
+            Programs programs) {
         this.stamping = stamping;
         isSwept = key instanceof Swept;
         isMixed = isSwept || key instanceof AnyStates;
@@ -121,7 +130,9 @@ final class Template {
 
     /** What its table is given for each key or output. */
     Expr sourceOf(int column) {
-        return column == 0 && stamping != null ? stamping.stamp : shape.columns().get(column);
+        return column == 0 && stamping != null
+                ? stamping.stamp
+                : shape.columns().get(column);
     }
 
     void addStates(int slot, FoldShape own) {

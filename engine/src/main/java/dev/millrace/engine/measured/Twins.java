@@ -1,7 +1,7 @@
 package dev.millrace.engine.measured;
 
-import dev.millrace.engine.Lane;
 import dev.millrace.engine.BlockBuilder;
+import dev.millrace.engine.Lane;
 import dev.millrace.engine.LateRows;
 import dev.millrace.engine.ResultBlock;
 import dev.millrace.engine.Twin;

@@ -1,6 +1,5 @@
 package dev.millrace.engine.time;
 
-
 /**
  * Makes a grid safe for any long. It is exact up to a horizon that leaves room for all its sums. Past that there are no windows, and the
  * next edge outwards is the end of a long's range. So every answer still rises with the time.

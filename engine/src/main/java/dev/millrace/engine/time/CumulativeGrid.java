@@ -1,6 +1,5 @@
 package dev.millrace.engine.time;
 
-
 /** Windows that end with each slide, and start with the period that the slide is in. Every period ends with a slide. */
 record CumulativeGrid(WindowGrid slides, WindowGrid periods) implements WindowGrid {
     @Override

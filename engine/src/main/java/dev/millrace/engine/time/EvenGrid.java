@@ -1,6 +1,5 @@
 package dev.millrace.engine.time;
 
-
 /** Windows of one size, which end {@code offsetMs} after each multiple of the slide. */
 record EvenGrid(long slideMs, long sizeMs, long offsetMs) implements WindowGrid {
     @Override

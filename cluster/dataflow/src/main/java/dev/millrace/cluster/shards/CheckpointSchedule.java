@@ -1,7 +1,6 @@
 package dev.millrace.cluster.shards;
 
 import dev.millrace.cluster.view.ShardId;
-import dev.millrace.engine.Lane;
 
 /** When a shard takes a checkpoint. All its replicas choose the same times, unless one is asked for a fresh one. */
 final class CheckpointSchedule {
@@ -30,7 +29,12 @@ final class CheckpointSchedule {
     /** A shard of whole seconds can take one only as its windows go out. If that is in its usual turn, it is written when they have. */
     static long writeAt(ShardId shard, long time) {
         boolean isInTurn = Math.floorMod(time - phaseOf(shard.partition()), GAP_MS) < STAGGER_MS;
-        return isInTurn && shard.lane().hasSeconds() && (!shard.lane().isShifted() || shard.lane().closesAt(time)) && !shard.isForked() ? time + ShardRun.LULL_MS : time;
+        return isInTurn
+                        && shard.lane().hasSeconds()
+                        && (!shard.lane().isShifted() || shard.lane().closesAt(time))
+                        && !shard.isForked()
+                ? time + ShardRun.LULL_MS
+                : time;
     }
 
     private static long phaseOf(int partition) {

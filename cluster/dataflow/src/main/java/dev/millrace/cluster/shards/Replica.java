@@ -1,6 +1,5 @@
 package dev.millrace.cluster.shards;
 
-import dev.millrace.cluster.view.HeavyLane;
 import dev.millrace.cluster.coverage.LanePartial;
 import dev.millrace.cluster.delivery.ShardResults;
 import dev.millrace.cluster.reruns.Chaser;
@@ -11,6 +10,7 @@ import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Fork;
+import dev.millrace.cluster.view.HeavyLane;
 import dev.millrace.cluster.view.NamedLosses;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.engine.BlockBuilder;

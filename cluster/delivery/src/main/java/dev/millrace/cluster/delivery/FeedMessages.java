@@ -2,7 +2,6 @@ package dev.millrace.cluster.delivery;
 
 import dev.millrace.cluster.results.ReadReply;
 import dev.millrace.cluster.view.ShardId;
-import dev.millrace.engine.Lane;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.ResultBlock;
 import java.util.List;
@@ -19,9 +18,7 @@ final class FeedMessages {
 
     /** Whether a {@link Gathering} waits for this span, even if it is empty. */
     static boolean endsASecond(ShardId shard, long from, long to) {
-        return shard.lane().hasSeconds()
-                && !shard.isForked()
-                && shard.lane().epochStart(to) > from;
+        return shard.lane().hasSeconds() && !shard.isForked() && shard.lane().epochStart(to) > from;
     }
 
     /**

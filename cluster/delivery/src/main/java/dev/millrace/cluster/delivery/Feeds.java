@@ -11,7 +11,6 @@ import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Races;
 import dev.millrace.cluster.view.ShardId;
-import dev.millrace.engine.Lane;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

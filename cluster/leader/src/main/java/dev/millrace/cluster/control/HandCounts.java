@@ -1,6 +1,5 @@
 package dev.millrace.cluster.control;
 
-import java.util.EnumMap;
 import dev.millrace.cluster.ticks.PartialSizes;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.RoutePlan;
@@ -10,6 +9,7 @@ import dev.millrace.cluster.view.Topology;
 import dev.millrace.engine.Lane;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -83,7 +83,9 @@ final class HandCounts {
         List<Way> bundles = new ArrayList<>();
         List<Way> dealt = new ArrayList<>();
         Map<Lane, List<long[]>> folders = new EnumMap<>(Lane.class);
-        sizes.forEach(node -> node.lanes().forEach(own -> folders.computeIfAbsent(own.lane(), absent -> new ArrayList<>()).add(own.bytes())));
+        sizes.forEach(node -> node.lanes()
+                .forEach(own -> folders.computeIfAbsent(own.lane(), absent -> new ArrayList<>())
+                        .add(own.bytes())));
         for (Lane lane : Lane.ORDINARY) {
             reviewLane(new Load(lane, folders.getOrDefault(lane, List.of()), nodes), current, bundles, dealt);
         }

@@ -98,7 +98,9 @@ final class NodeHealth {
         Map<Integer, Long> excessMs = excessOverMostMs();
         Set<Integer> plainlySlow = slowerBy(PeerHealth.STUCK_MS, excessMs);
         long scatterMs = TIMES_USUAL * reports.median(view, NodeHealth::slownessMs);
-        view.lanes().stream().flatMap(ShardId::allOf).forEach(shard -> addTrailingReplicas(shard, scatterMs, plainlySlow));
+        view.lanes().stream()
+                .flatMap(ShardId::allOf)
+                .forEach(shard -> addTrailingReplicas(shard, scatterMs, plainlySlow));
         Set<Integer> slow = slowerBy(SLOWER_BY_MS, excessMs);
         slow.addAll(plainlySlow);
         for (Member member : active) {

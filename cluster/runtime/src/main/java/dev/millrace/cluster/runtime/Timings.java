@@ -80,7 +80,8 @@ public final class Timings {
             return;
         }
         long ageMs = clock.wallMs() - epochEnd;
-        Objects.requireNonNull(Objects.requireNonNull(stages.get(stage)).get(lane.isShifted() ? Lane.WHOLE_SECONDS : lane))
+        Objects.requireNonNull(
+                        Objects.requireNonNull(stages.get(stage)).get(lane.isShifted() ? Lane.WHOLE_SECONDS : lane))
                 .add(ageMs * 1000);
         if (lane.hasSeconds() && ageMs >= 0) {
             switch (stage) {
