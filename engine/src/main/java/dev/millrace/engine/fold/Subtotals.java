@@ -194,7 +194,7 @@ final class Subtotals {
             if (table[place] != first || table[place + 1] != lasts[row] || table[place + 2] >> Integer.SIZE != slice) {
                 table[place] = first;
                 table[place + 1] = lasts[row];
-                table[place + 2] = (long) slice << Integer.SIZE | (knownCount + newCount) * cellWords;
+                table[place + 2] = (long) slice << Integer.SIZE | (long) (knownCount + newCount) * cellWords;
                 newRows[newCount++] = row;
             }
             into[row] = (int) table[place + 2];
