@@ -6,8 +6,10 @@ import dev.millrace.bench.StormRun;
 import dev.millrace.bench.driver.Share;
 import dev.millrace.cli.CommandFailure;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import picocli.CommandLine.Option;
 
 /** The flags that make a driver one of several. They are given all together, or not at all. */
@@ -28,13 +30,16 @@ final class ShareFlags {
     @Option(names = "--ledger", required = true, paramLabel = "DIR", description = "A new folder, for --merge.")
     private Path folder = Path.of("");
 
-    void run(Settings settings, GivenCluster cluster, Observer observer) {
-        if (cluster.urls().isEmpty()) {
+    void check(Settings settings, List<URI> urls) {
+        if (urls.isEmpty()) {
             throw new CommandFailure("--share needs --urls");
         }
         if (count < 2 || count > Math.min(Share.MOST, settings.subscribers())) {
             throw new CommandFailure("--of must be from 2 to " + Share.MOST + ", with a subscriber for each");
         }
+    }
+
+    void run(Settings settings, GivenCluster cluster, Observer observer) {
         Share share = new Share(number - 1, count, startSecond * 1000);
         try {
             StormRun.runShare(settings, share, cluster, Files.createDirectory(folder), observer);

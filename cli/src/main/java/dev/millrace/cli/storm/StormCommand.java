@@ -13,7 +13,6 @@ import dev.millrace.bench.scenario.PlainStorm;
 import dev.millrace.bench.scenario.Scenario;
 import dev.millrace.bench.workload.Load;
 import dev.millrace.cli.CommandFailure;
-import dev.millrace.cli.local.NodeMain;
 import dev.millrace.cli.output.Terminal;
 import dev.millrace.cli.security.CredentialFlags;
 import dev.millrace.records.text.RecordFormat;
@@ -225,6 +224,10 @@ final class StormCommand implements Callable<Integer> {
             return 0;
         }
         if (share != null) {
+            share.check(settings, urls);
+            try (Testbed testbed = new Testbed(dir, false, observer)) {
+                testbed.warmDriver(settings);
+            }
             share.run(settings, new GivenCluster(urls, credentials.read()), observer);
             return 0;
         }
@@ -248,9 +251,7 @@ final class StormCommand implements Callable<Integer> {
         String wanted = pinned && cpus == null && driverCpus == null ? Cores.first(nodeCount) : cpus;
         String nodeCpus = Cores.divide(wanted, driverCpus, observer::say);
         try (Testbed testbed = new Testbed(dir, keep, observer)) {
-            if (NodeMain.warmUpMs() > 0) {
-                testbed.warmDriver(settings.inSmall());
-            }
+            testbed.warmDriver(settings);
             if (urls.isEmpty()) {
                 List<String> nodeOptions = router == null ? List.of() : List.of("--router", router);
                 if (secure) {

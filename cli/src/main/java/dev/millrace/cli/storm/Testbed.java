@@ -10,6 +10,7 @@ import dev.millrace.cli.CommandFailure;
 import dev.millrace.cli.local.Folders;
 import dev.millrace.cli.local.LocalCluster;
 import dev.millrace.cli.local.Machine;
+import dev.millrace.cli.local.NodeMain;
 import dev.millrace.client.Credentials;
 import dev.millrace.records.MillraceException;
 import dev.millrace.server.runtime.FreePorts;
@@ -80,7 +81,10 @@ final class Testbed implements AutoCloseable {
      * Runs a small storm on nodes of its own, so that the delays of the driver's first seconds are not taken for the cluster's. The
      * cluster under test gets none of it. They are processes, so that this one's compilers see only the driver's code.
      */
-    void warmDriver(Settings small) {
+    void warmDriver(Settings settings) {
+        if (NodeMain.warmUpMs() == 0) {
+            return;
+        }
         Machine.makeRoomForSockets();
         LocalCluster local = new LocalCluster(
                 folder.resolve("warm-up-cluster"), WARM_UP_NODES, FreePorts.inARow(2 * WARM_UP_NODES), null, List.of());
@@ -88,7 +92,7 @@ final class Testbed implements AutoCloseable {
         cluster = new OwnCluster(local, new Signals());
         try {
             local.start();
-            run(small, cluster, "warm-up", Observer.NONE);
+            run(settings.inSmall(), cluster, "warm-up", Observer.NONE);
         } catch (MillraceException e) {
             observer.say("The driver's warm-up ended early: " + e.getMessage());
         } finally {
