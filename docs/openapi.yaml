@@ -347,8 +347,10 @@ paths:
   /v1/home:
     get:
       operationId: firstHome
-      summary: Name the node at which a new producer had best begin
+      summary: Name the node at which a new producer or subscriber had best begin
       x-roles: [read, ingest]
+      parameters:
+        - {name: subscriber, in: query, description: "Asks for a subscriber. Give 0, and then ask each node that is named with one more, until one names itself", schema: {type: integer, minimum: 0}}
       responses:
         "200": {description: '{"node": "host:port"}', content: {application/json: {}}}
         default: {$ref: "#/components/responses/Error"}

@@ -22,7 +22,7 @@ public final class Subscription implements AutoCloseable {
         if (followsTwoNodes) {
             reader.feed().addSecond(new SecondReader(positions, reader));
         }
-        reader.feed().start();
+        reader.feed().startAtHome();
     }
 
     /**

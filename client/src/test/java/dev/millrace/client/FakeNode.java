@@ -45,7 +45,7 @@ final class FakeNode implements AutoCloseable {
     private void receive(HttpExchange exchange) throws IOException {
         Received request = new Received(this, exchange, read(exchange.getRequestBody()));
         boolean describes = request.path().matches("/v1/streams/[^/]+");
-        if (request.path().equals("/v1/home")) {
+        if (request.path().startsWith("/v1/home")) {
             if (answersProbes) {
                 request.reply(firstHome == null ? 404 : 200, "{'node':'" + firstHome + "'}");
             }

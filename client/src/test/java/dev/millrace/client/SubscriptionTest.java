@@ -66,6 +66,30 @@ class SubscriptionTest {
         return "{'query':'%s','window_start':0,'window_end':%d,'rows':[{'n':1}]}\n".formatted(query, end);
     }
 
+    /** On a slow machine a question may go unanswered. Without any, successive subscriptions would take turns at the nodes. */
+    @Test
+    void amongManyNodesItBeginsAtTheOneThatIsNamedOrAnywhereIfNoneIs() throws Exception {
+        try (FakeCluster cluster = new FakeCluster(33)) {
+            nodeOfANewSubscription(cluster);
+
+            FakeNode home = cluster.nodes.get(7);
+            cluster.nodes.forEach(node -> node.nameFirstHome(home));
+            int inARow = 0;
+            for (int tries = 0; tries < 20 && inARow < 3; tries++) {
+                inARow = nodeOfANewSubscription(cluster).equals(home) ? inARow + 1 : 0;
+            }
+            assertThat(inARow).isEqualTo(3);
+        }
+    }
+
+    private FakeNode nodeOfANewSubscription(FakeCluster cluster) throws InterruptedException {
+        Subscription subscription = cluster.client.subscribe(List.of(Cursor.fromStart("a")), recorder);
+        Received request = cluster.next();
+        subscription.close();
+        assertThat(request.path()).isEqualTo("/v1/subscribe");
+        return request.node();
+    }
+
     @Test
     void framesStandBetweenLinesHoweverTheyAreSplit() throws Exception {
         Bytes row = new ByteWriter()

@@ -283,6 +283,11 @@ public final class Node implements Backend {
     }
 
     @Override
+    public CompletableFuture<String> homeOfSubscriber(int sentOn) {
+        return answer(reply -> reply.complete(parts.delivery.homeOfSubscriber(sentOn)));
+    }
+
+    @Override
     public CompletableFuture<Overview.Relayed> overview() {
         return answer(parts.overview::overview);
     }

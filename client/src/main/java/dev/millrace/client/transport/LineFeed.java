@@ -91,10 +91,19 @@ public final class LineFeed {
         return current == null ? System.currentTimeMillis() : current.node.timeMs();
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored") // The callback only queues a task.
     public void start() {
+        start(this::connect);
+    }
+
+    /** Starts at the node that the cluster names for a subscriber. */
+    public void startAtHome() {
+        start(() -> route.settleSubscriber(this::connect));
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The callback only queues a task.
+    private void start(Runnable firstStep) {
         done.whenComplete((nothing, error) -> route.dispatcher().execute(this::disconnectBoth));
-        route.dispatcher().execute(this::connect);
+        route.dispatcher().execute(firstStep);
         route.dispatcher().later(CHECK_MS, this::check);
     }
 

@@ -1,10 +1,9 @@
 package dev.millrace.client.transport;
 
-import dev.millrace.records.MillraceException;
-import dev.millrace.records.wire.Bytes;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -15,8 +14,12 @@ public final class Route {
     /** A mark lasts for longer than this, and a node reads a head that has an age more slowly. */
     private static final long AGE_TOLD_EVERY_MS = 1000;
 
-    private static final Request FIRST_HOME = Request.get("/v1/home");
     private static final long FIRST_HOME_WITHIN_MS = 2000;
+
+    /** A subscription waits for the answer, where a producer does not. */
+    private static final long SUBSCRIBERS_HOME_WITHIN_MS = 1000;
+
+    private static final int MOST_SENT_ON = 6;
 
     /** A request of this size, and so many times the usual one, is a surge. */
     private static final int LEAST_SURGE_BYTES = 32 << 10;
@@ -66,28 +69,45 @@ public final class Route {
 
     /** Otherwise many producers' first requests would have most of a large cluster fold, each node with cold code and new connections. */
     private void askForFirstHome() {
-        new Exchange(home, FIRST_HOME) {
-            @Override
-            void onReply(int httpStatus, Bytes replyBody) {
-                Node named = httpStatus == 200 ? nodeNamedIn(replyBody) : null;
-                if (named != null && !hasSent && isSteady(named)) {
-                    home = named;
-                }
-                dispatcher.connectTo(home);
-            }
-
-            @Override
-            void onNoReply(String reason, boolean mayHaveArrived) {}
-        }.startAtOnce(dispatcher, FIRST_HOME_WITHIN_MS);
+        HomeQuestion.ofProducer(home, address -> {
+                    Node named = nodeAt(address);
+                    if (named != null && !hasSent && isSteady(named)) {
+                        home = named;
+                    }
+                    dispatcher.connectTo(home);
+                })
+                .startAtOnce(dispatcher, FIRST_HOME_WITHIN_MS);
     }
 
-    /** It is only advice, so a reply that makes no sense names none. */
-    private @Nullable Node nodeNamedIn(Bytes reply) {
-        try {
-            return nodeAt(Json.field(Json.parseObject(reply), "node", String.class));
-        } catch (MillraceException malformed) {
-            return null;
+    /** For a subscription that has yet to begin. */
+    void settleSubscriber(Runnable then) {
+        findSubscribersHome(home, found -> {
+            home = found;
+            then.run();
+        });
+    }
+
+    /** Gives the node that the cluster would have a subscription use, which may be the one that is asked first. A client of few nodes has that one at once. */
+    void findSubscribersHome(Node first, Consumer<Node> then) {
+        if (nodes.size() > Transport.MOST_HOMES) {
+            askForSubscribersHome(first, first, 0, then);
+        } else {
+            then.accept(first);
         }
+    }
+
+    private void askForSubscribersHome(Node asked, Node lastHeard, int sentOn, Consumer<Node> then) {
+        HomeQuestion.ofSubscriber(asked, sentOn, address -> {
+                    Node named = nodeAt(address);
+                    if (address == null) {
+                        then.accept(lastHeard);
+                    } else if (named == null || named == asked || !isSteady(named) || sentOn == MOST_SENT_ON) {
+                        then.accept(asked);
+                    } else {
+                        askForSubscribersHome(named, asked, sentOn + 1, then);
+                    }
+                })
+                .startAtOnce(dispatcher, SUBSCRIBERS_HOME_WITHIN_MS);
     }
 
     /** For a request that leaves now. It is 0 if there is nothing to tell. */
@@ -282,7 +302,7 @@ public final class Route {
         }
     }
 
-    private @Nullable Node nodeAt(String address) {
+    private @Nullable Node nodeAt(@Nullable String address) {
         return nodes.stream()
                 .filter(node -> node.address().equals(address))
                 .findFirst()

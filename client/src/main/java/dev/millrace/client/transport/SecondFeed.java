@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,7 @@ public final class SecondFeed {
     private final Executor guard;
     private @Nullable Reply current;
     private final Set<Node> tried = new HashSet<>();
+    private boolean isSeeking;
     private long restMs = SHORTEST_REST_MS;
 
     /** Feeds begin in crowds, just when the nodes are coldest or one has been lost. So a second begins as after the longest rest. */
@@ -53,8 +55,8 @@ public final class SecondFeed {
     void review(Node first, boolean isWelcome) {
         long nowMs = Dispatcher.nowMs();
         if (current == null) {
-            if (isWelcome && nowMs >= restsUntilMs) {
-                connect(first);
+            if (isWelcome && !isSeeking && nowMs >= restsUntilMs) {
+                seek(first);
             }
         } else if (current.node == first || nowMs - current.heardAtMs > SILENCE_MS) {
             hangUp();
@@ -81,12 +83,29 @@ public final class SecondFeed {
         return Dispatcher.nowMs() + ThreadLocalRandom.current().nextLong(longestMs / 2, longestMs);
     }
 
-    private void connect(Node first) {
-        Node node = route.best(each -> each == first || tried.contains(each));
-        Request request = node == null || node.health() != Node.Health.WELL ? null : reader.nextRequest();
-        if (node == null || request == null) {
-            tried.clear();
-            restsUntilMs = Dispatcher.nowMs() + restMs;
+    private void seek(Node first) {
+        Predicate<Node> excluded = each -> each == first || tried.contains(each);
+        Node asked = route.best(excluded);
+        if (asked == null || asked.health() != Node.Health.WELL) {
+            rest();
+            return;
+        }
+        isSeeking = true;
+        route.findSubscribersHome(asked, found -> {
+            isSeeking = false;
+            guard.execute(() -> connect(excluded.test(found) ? asked : found));
+        });
+    }
+
+    private void rest() {
+        tried.clear();
+        restsUntilMs = Dispatcher.nowMs() + restMs;
+    }
+
+    private void connect(Node node) {
+        Request request = reader.nextRequest();
+        if (request == null) {
+            rest();
             return;
         }
         tried.add(node);

@@ -21,9 +21,9 @@ import java.util.concurrent.ThreadLocalRandom;
 public final class Transport implements AutoCloseable {
     /**
      * A client's routes begin at no more nodes than this. Each node with subscribers needs feeds of its own from the shards, and each that
-     * takes records must reach them all. Producers then go wherever the replies send them.
+     * takes records must reach them all. They then go wherever the replies send them.
      */
-    private static final int MOST_HOMES = 32;
+    static final int MOST_HOMES = 32;
 
     private final Map<URI, Node> nodesByUrl = new ConcurrentHashMap<>();
     private final Security security;

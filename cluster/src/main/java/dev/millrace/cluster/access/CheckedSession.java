@@ -235,6 +235,11 @@ final class CheckedSession implements Session {
     }
 
     @Override
+    public CompletableFuture<String> homeOfSubscriber(int sentOn) {
+        return checked(() -> node.homeOfSubscriber(sentOn), Role.READ, Role.INGEST);
+    }
+
+    @Override
     public CompletableFuture<Overview.Relayed> overview() {
         return checked(node::overview, Role.READ);
     }

@@ -108,6 +108,9 @@ public interface NodeApi {
     /** The address of a node at which a new producer had best begin. That is this one, unless it is outside the first pool of homes. */
     CompletableFuture<String> firstHome();
 
+    /** The same for a new subscriber, whom so many nodes have sent on already. It has found its home once a node names itself. */
+    CompletableFuture<String> homeOfSubscriber(int sentOn);
+
     /** Rates and rankings, which the cluster works out only while it is asked about once a second. */
     CompletableFuture<Overview.Relayed> overview();
 

@@ -39,7 +39,12 @@ final class NodeEndpoints {
     private NodeEndpoints() {}
 
     static Call home(Request request) {
-        return Call.withoutBody(() -> request.reply(request.node().firstHome(), HomeReply::new));
+        String subscriber = Requests.value(request.url(), "subscriber");
+        if (subscriber.isEmpty()) {
+            return Call.withoutBody(() -> request.reply(request.node().firstHome(), HomeReply::new));
+        }
+        int sentOn = (int) Math.min(Integer.MAX_VALUE, Requests.count("subscriber", subscriber));
+        return Call.withoutBody(() -> request.reply(request.node().homeOfSubscriber(sentOn), HomeReply::new));
     }
 
     static Call status(Request request) {

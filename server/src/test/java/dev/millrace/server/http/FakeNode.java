@@ -217,6 +217,11 @@ final class FakeNode implements Session, Gate {
     }
 
     @Override
+    public CompletableFuture<String> homeOfSubscriber(int sentOn) {
+        return completedFuture("b:" + sentOn);
+    }
+
+    @Override
     public CompletableFuture<ClusterStatus> status() {
         return completedFuture(new ClusterStatus(
                 "a:1",

@@ -109,6 +109,11 @@ public final class Delivery {
                 () -> subscriptions.subscribe(cursors, subscriber, reply), reply::completeExceptionally);
     }
 
+    /** See {@link SubscribersHomes#choose}. */
+    public String homeOfSubscriber(int sentOn) {
+        return subscriptions.homeOfSubscriber(sentOn);
+    }
+
     /** See {@link Subscriptions#passDeleted}. */
     public void passDeleted(Name query, long after, LongConsumer then) {
         subscriptions.passDeleted(query, after, then);

@@ -57,6 +57,7 @@ final class Subscriptions implements Ticks.Listener {
     private final Beats<OpenSubscription> beats;
     private final Listening listening;
     private final Races races;
+    private final SubscribersHomes homes;
 
     /** Of users' subscriptions, as is the next. */
     private int userCount;
@@ -81,6 +82,7 @@ final class Subscriptions implements Ticks.Listener {
         beats = new Beats<>(environment.loop(), environment.clock(), this::beat);
         listening = new Listening(environment.clock());
         races = new Races(view.topology(), messenger.headway());
+        homes = new SubscribersHomes(environment, view);
     }
 
     /** The view must be fresh. */
@@ -347,6 +349,10 @@ final class Subscriptions implements Ticks.Listener {
     /** The users' subscriptions that have begun here: ordinary ones, and second feeds. */
     StepCounts counts() {
         return new StepCounts("deliver", firstsBegun, 0, secondsBegun);
+    }
+
+    String homeOfSubscriber(int sentOn) {
+        return homes.choose(sentOn, userCount, takesSeconds());
     }
 
     boolean takesSeconds() {
