@@ -27,6 +27,13 @@ final class Family {
     /** A fork that asks for batches this old has no use yet for live ones. */
     private static final long BEHIND_MS = 2000;
 
+    /**
+     * One that has asked stays behind while the log shows it this far back. In a crowd it may not get to ask again for a minute, and the live
+     * passes for that crowd would take all the time and memory that its reruns need.
+     */
+    private static final long STILL_BEHIND_MS = 12_000;
+
+    private static final long NOT_BEHIND = Long.MIN_VALUE;
     private static final long LEAST_BEHIND_MEMORY_MS = 500;
     private static final long LONGEST_BEHIND_MEMORY_MS = 10_000;
     private static final long KEEP_IDLE_GRAPH_MS = 2000;
@@ -60,7 +67,7 @@ final class Family {
     private boolean overflowed;
     private long nextStepBytes = -1;
     private long workedAtMs;
-    private long behindUntilMs = Long.MIN_VALUE;
+    private long behindUntilMs = NOT_BEHIND;
     private long restsUntilMs = Long.MIN_VALUE;
 
     /** The shards are in order of key. */
@@ -103,8 +110,15 @@ final class Family {
 
     /** One replica that asks for old batches must not cost the others their live ones. The log shows how far the furthest has come. */
     private boolean isBehind() {
-        return nowMs() < behindUntilMs
-                && shards.stream().allMatch(shard -> view.shardMap().fitsThrough(shard) < view.time() - BEHIND_MS);
+        if (behindUntilMs == NOT_BEHIND) {
+            return false;
+        }
+        long lagMs = view.time()
+                - shards.stream().mapToLong(view.shardMap()::fitsThrough).max().orElseThrow();
+        if (lagMs <= BEHIND_MS && nowMs() >= behindUntilMs) {
+            behindUntilMs = NOT_BEHIND;
+        }
+        return lagMs > (nowMs() < behindUntilMs ? BEHIND_MS : STILL_BEHIND_MS);
     }
 
     void foldAgain(ShardId shard, List<LoadedBatch> batches, Consumer<LanePartial> output, Runnable done) {

@@ -37,9 +37,7 @@ final class Rejoining {
     /** For a fork, as its furthest replica stands. */
     void review(NodeReport.ShardProgress progress, Orders orders) {
         ShardId shard = progress.shard();
-        if (progress.usage().calmMs() < SHORTEST_CALM_MS
-                || calmFor(progress) < calmMs
-                || map.keysOf(shard).from().length() > 0) {
+        if (calmFor(progress) < calmMs || map.keysOf(shard).from().length() > 0) {
             return;
         }
         List<QueryInfo> live = map.unexpiredIn(shard)
@@ -100,9 +98,12 @@ final class Rejoining {
     }
 
     /** A fork that makes little headway would never have seen a whole calm, so what it has yet to read counts too. */
-    private static long calmFor(NodeReport.ShardProgress progress) {
-        long seenMs = progress.usage().calmMs();
-        return isLate(progress) && seenMs >= SHORTEST_CALM_MS ? seenMs + progress.lagMs() : seenMs;
+    private long calmFor(NodeReport.ShardProgress progress) {
+        NodeReport.Usage usage = progress.usage();
+        boolean isCalmWhereItStands = isLate(progress)
+                && usage.folds().stream().anyMatch(fold -> fold.queryIds().length > 0)
+                && usage.folds().stream().noneMatch(new ShardBudget(workBudget, usage.roomBytes())::isLarge);
+        return usage.calmMs() + (isCalmWhereItStands ? progress.lagMs() : 0);
     }
 
     private static boolean isLate(NodeReport.ShardProgress progress) {
