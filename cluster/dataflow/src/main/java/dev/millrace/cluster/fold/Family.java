@@ -10,7 +10,9 @@ import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.engine.Lane;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,13 +44,19 @@ final class Family {
     /** By then a step has run many times as long as it should, on one block. */
     private static final int PAUSES_OF_A_LONG_STEP = 32;
 
+    /** The units of work that folding so many rows took. */
+    record Toil(long work, long rows) {}
+
     final FoldLine line;
 
     private final FoldContext node;
     private final ClusterView view;
     private final List<ShardId> shards;
-    private final List<Tenure> tenures;
+    /** For each partition of its graph. Only one of the {@link Convoys} has several. */
+    private final List<List<Tenure>> tenures;
+
     private final long foldsUntil;
+    private final long takesFrom;
     private final WorkQueue queue;
     private final Budget budget;
 
@@ -65,6 +73,8 @@ final class Family {
     private @Nullable FoldTask task;
     private boolean stepping;
     private boolean overflowed;
+    private Toil toil = new Toil(0, 0);
+    private @Nullable Boolean joinsTables;
     private long nextStepBytes = -1;
     private long workedAtMs;
     private long behindUntilMs = NOT_BEHIND;
@@ -72,6 +82,12 @@ final class Family {
 
     /** The shards are in order of key. */
     Family(FoldContext node, List<ShardId> shards, List<Tenure> tenures, Consumer<LanePartial> output) {
+        this(node, shards, List.of(tenures), Long.MIN_VALUE, output);
+    }
+
+    private Family(
+            FoldContext node, List<ShardId> shards, List<List<Tenure>> tenures, long takesFrom, Consumer<LanePartial> output) {
+        this.takesFrom = takesFrom;
         this.node = node;
         this.shards = shards;
         this.tenures = tenures;
@@ -81,24 +97,92 @@ final class Family {
                 ? node.environment().newBackgroundQueue()
                 : node.environment().newCpuQueue();
         reserved = node.environment().memory().share(MemoryUse.FOLDS).newHolding();
-        foldsUntil = tenures.stream().mapToLong(Tenure::until).max().orElse(Long.MIN_VALUE);
-        int lasting = (int)
-                tenures.stream().filter(tenure -> tenure.until() == foldsUntil).count();
+        foldsUntil = ends().max().orElse(Long.MIN_VALUE);
+        int lasting = (int) ends().filter(until -> until == foldsUntil).count();
         budget = Budget.ofForks(
                 node.ticks(), node.environment().clock(), node.environment().memory(), lasting, () -> cancelled);
-        line = new FoldLine(node, Scope.of(shards, view.shardMap()), budget, output);
+        line = tenures.size() == 1
+                ? new FoldLine(node, Scope.of(shards, view.shardMap()), budget, output)
+                : FoldLine.ofConvoy(node, Scope.ofConvoy(shards), budget, output);
     }
 
-    /** Takes those of a tick's batches that its forks need, unless it or they are behind. */
-    void offer(SharedBatches shared) {
+    /** It knows only the queries that go on, since one that has left a member may be in another. */
+    static Family convoyOf(FoldContext node, List<Family> members, Consumer<LanePartial> output) {
+        return new Family(
+                node,
+                members.stream().map(Family::shard).toList(),
+                members.stream()
+                        .map(member -> member.tenures.get(0).stream()
+                                .filter(tenure -> tenure.until() == Long.MAX_VALUE)
+                                .toList())
+                        .toList(),
+                members.stream().mapToLong(Family::settledFrom).max().orElseThrow(),
+                output);
+    }
+
+    /** A table that one fork waits for or has lost must not touch the partials of others. A backfill may be under other rules. */
+    boolean mayShareAPass() {
+        if (!shard().isForked()
+                || !view.shardMap().keysOf(shard()).isAll()
+                || view.backfills().of(shard()) != null
+                || !view.editionsOf(shard()).equals(view.editions())
+                || foldsUntil != Long.MAX_VALUE
+                || settledFrom() > view.time()
+                || overflowed
+                || isBehind()) {
+            return false;
+        }
+        if (joinsTables == null) {
+            joinsTables = view.shardMap().queriesOf(shard()).stream()
+                    .anyMatch(query -> !query.registration().tableVersions().isEmpty());
+        }
+        return !joinsTables;
+    }
+
+    ShardId shard() {
+        return shards.get(0);
+    }
+
+    /** Only for forks. */
+    int streamId() {
+        return Objects.requireNonNull(view.shardMap().fork(shard())).streamId();
+    }
+
+    /** Since the last call. */
+    Toil takeToil() {
+        Toil taken = toil;
+        toil = new Toil(0, 0);
+        return taken;
+    }
+
+    /** Whether it has overflowed, or found no room in the heap. */
+    boolean hasFailed() {
+        return overflowed || restsUntilMs != Long.MIN_VALUE;
+    }
+
+    /** The first epoch from which its queries are those that have no end. */
+    private long settledFrom() {
+        return ends().filter(until -> until != Long.MAX_VALUE)
+                .map(shard().lane()::epochEnd)
+                .max()
+                .orElse(Long.MIN_VALUE);
+    }
+
+    private LongStream ends() {
+        return tenures.stream().flatMap(List::stream).mapToLong(Tenure::until);
+    }
+
+    /** Takes those of a tick's batches that its forks need, unless it or they are behind. Returns false if it turns them down. */
+    boolean offer(SharedBatches shared) {
         List<LoadedBatch> batches = shared.batches();
         ShardId first = shards.get(0);
         Lane lane = first.lane();
         if (!first.isForked()
+                || batches.get(0).ref().acceptedAt() < takesFrom
                 || (lane.epochStart(batches.get(0).ref().acceptedAt()) >= foldsUntil && !lane.isHeavy())
                 || isBehind()
                 || line.queue.liveWaitMs() >= Math.max(LONGEST_WAIT_MS, lane.epochMs())) {
-            return;
+            return false;
         }
         List<LoadedBatch> needed = batches.stream()
                 .filter(batch -> view.shardMap().needs(first, batch.ref().batch()))
@@ -106,10 +190,11 @@ final class Family {
         if (!needed.isEmpty()) {
             line.addLive(needed, shared.borrow());
         }
+        return true;
     }
 
     /** One replica that asks for old batches must not cost the others their live ones. The log shows how far the furthest has come. */
-    private boolean isBehind() {
+    boolean isBehind() {
         if (behindUntilMs == NOT_BEHIND) {
             return false;
         }
@@ -233,14 +318,15 @@ final class Family {
         job = null;
         if (ended != null) {
             overflowed |= ended.outgrew != null;
+            toil = new Toil(toil.work + ended.work, toil.rows + (endedJob == null ? 0 : endedJob.rows()));
             line.settle(endedJob, ended);
         }
     }
 
     private FoldWorker newWorker() {
         FoldWorker made = new FoldWorker(
-                queue, 1, () -> 0, new LearningCost(node.environment().clock()), node.environment());
-        made.change(Tenure.toGraph(tenures, shards.get(0), view).andThen(graph -> graph.pauseWith(this::pause)));
+                queue, tenures.size(), () -> 0, new LearningCost(node.environment().clock()), node.environment());
+        made.change(Tenure.toPartitions(tenures, shards.get(0), view).andThen(graph -> graph.pauseWith(this::pause)));
         return made;
     }
 

@@ -30,6 +30,7 @@ final class FoldLine {
     /** For each batch that is queued or in an open partial here, the lanes whose partials have yet to go out. */
     private final Long2IntOpenHashMap unsentLanes = new Long2IntOpenHashMap();
 
+    private boolean tellsBudget;
     private long unfinishedWork;
 
     FoldLine(FoldContext node, Scope scope, Budget budget, Consumer<LanePartial> output) {
@@ -39,6 +40,7 @@ final class FoldLine {
     private FoldLine(FoldContext node, Scope scope, boolean isShadow, Budget budget, Consumer<LanePartial> output) {
         this.node = node;
         this.isShadow = isShadow;
+        tellsBudget = !isShadow;
         this.scope = scope;
         this.budget = budget;
         this.output = output;
@@ -50,6 +52,13 @@ final class FoldLine {
     /** It has its limits from the budget, and tells that nothing. */
     static FoldLine ofShadow(FoldContext node, Budget budget, Consumer<LanePartial> output) {
         return new FoldLine(node, Scope.FOUNDING, true, budget, output);
+    }
+
+    /** That too tells its budget nothing. Each fork's own rerun finds out whether it is to blame for an overflow. */
+    static FoldLine ofConvoy(FoldContext node, Scope scope, Budget budget, Consumer<LanePartial> output) {
+        FoldLine line = new FoldLine(node, scope, budget, output);
+        line.tellsBudget = false;
+        return line;
     }
 
     /** Takes batches of one tick, which the caller charges for. */
@@ -132,7 +141,7 @@ final class FoldLine {
         if (!task.orders.spare()) {
             task.abandoned.forEach(abandoned -> markSent(abandoned.lane(), abandoned.keys()));
         }
-        if (task.outgrew != null && !isShadow) {
+        if (task.outgrew != null && tellsBudget) {
             budget.onOutgrown(task.outgrew, task.orders);
         }
         if (job != null) {

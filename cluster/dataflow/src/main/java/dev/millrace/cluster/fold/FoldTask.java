@@ -64,6 +64,9 @@ final class FoldTask {
     final Orders orders;
     final List<Abandoned> abandoned = new ArrayList<>(0);
 
+    /** What it has counted so far. */
+    long work;
+
     @Nullable
     Outgrew outgrew;
 
@@ -121,6 +124,7 @@ final class FoldTask {
             boolean ended = pass.advance(work - (before - began));
             long spent = graph.work() - before;
             bench.counter.accept(Work.FOLD_UNIT, spent);
+            this.work += spent;
             into.forEach(partial -> partial.work += spent);
             if (ended) {
                 pass = null;

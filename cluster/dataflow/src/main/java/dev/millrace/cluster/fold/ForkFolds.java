@@ -37,6 +37,7 @@ final class ForkFolds {
     /** The live batches that some family has yet to fold. */
     private final MemoryAccount.Share.Holding queued;
 
+    private final Convoys convoys;
     private final Map<ShardId, Family> familyOfShard = new HashMap<>();
     private Map<Kinship, Family> families = new LinkedHashMap<>();
     private final Set<Family> awaitingMemory = new LinkedHashSet<>();
@@ -55,6 +56,7 @@ final class ForkFolds {
         view = node.ticks().view();
         memory = node.environment().memory().share(MemoryUse.FOLDS);
         queued = memory.newHolding();
+        convoys = new Convoys(node, output, convoy -> cancel(List.of(convoy)));
     }
 
     void learn(Tick tick) {
@@ -90,7 +92,7 @@ final class ForkFolds {
         // share.
         if (hasRoom() || queued.bytes() < memory.limitBytes() / 8) {
             SharedBatches shared = new SharedBatches(batches, bytes -> queued.resize(queued.bytes() + bytes));
-            families.values().forEach(family -> family.offer(shared));
+            convoys.offer(shared, families.values());
         }
     }
 
@@ -128,7 +130,9 @@ final class ForkFolds {
 
     boolean isWorkingOn(ShardId shard, BatchRef batch) {
         Family family = familyOfShard.get(shard);
-        return family != null && family.line.isWorkingOn(batch, shard.lane());
+        Family convoy = family == null ? null : convoys.of(family);
+        return (family != null && family.line.isWorkingOn(batch, shard.lane()))
+                || (convoy != null && convoy.line.isWorkingOn(batch, shard.lane()));
     }
 
     boolean leavesToParts(ShardId shard, BatchRef batch) {
@@ -137,11 +141,14 @@ final class ForkFolds {
     }
 
     private void run() {
-        for (Family family : families.values()) {
-            enlist(family);
-            family.tidy(!hasRoom());
-        }
+        convoys.all().forEach(this::attend);
+        families.values().forEach(this::attend);
         stepThoseWithRoom();
+    }
+
+    private void attend(Family family) {
+        enlist(family);
+        family.tidy(!hasRoom());
     }
 
     private void enlist(Family family) {
@@ -217,6 +224,11 @@ final class ForkFolds {
         families = regrouped;
         familyOfShard.clear();
         families.forEach((kinship, family) -> kinship.shards().forEach(shard -> familyOfShard.put(shard, family)));
+        gone.forEach(convoys::onGone);
+        cancel(gone);
+    }
+
+    private void cancel(List<Family> gone) {
         gone.forEach(awaitingMemory::remove);
         gone.forEach(underWay::remove);
         gone.forEach(Family::cancel);

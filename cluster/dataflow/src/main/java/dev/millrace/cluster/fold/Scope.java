@@ -30,6 +30,14 @@ record Scope(int laneMask, List<Integer> partitions, List<KeyRange> slices) {
                 forks.stream().map(map::keysOf).toList());
     }
 
+    /** Forks of one lane that have different queries, and all their keys. */
+    static Scope ofConvoy(List<ShardId> forks) {
+        return new Scope(
+                TickBatch.bitOf(forks.get(0).lane()),
+                forks.stream().map(ShardId::partition).toList(),
+                List.of(KeyRange.ALL));
+    }
+
     /** They all have the same cut as this one. */
     ShardId firstShard() {
         return new ShardId(LANES.get(Integer.numberOfTrailingZeros(laneMask)), partitions.get(0));
