@@ -83,7 +83,11 @@ final class SurgesTest {
         desk.sql("CREATE QUERY costly AS SELECT meter, feeder, COUNT(*), MIN(w), MAX(w), AVG(w)"
                 + " FROM HOP(s, ts, INTERVAL '1' SECOND, INTERVAL '1' MINUTE) GROUP BY window_end, meter, feeder, w");
 
-        desk.world.runFor(14_000);
+        // Each keeps the hold going.
+        for (int stall = 0; stall < 4; stall++) {
+            standStill(1_500);
+            desk.world.runFor(1_000);
+        }
 
         long costly = desk.view(0).catalog().findLives("costly").get(0).id();
         assertThat(desk.view(0).shardMap().forks())
