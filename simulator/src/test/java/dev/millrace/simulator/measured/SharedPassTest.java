@@ -103,9 +103,10 @@ final class SharedPassTest {
                 Shape.ofNodes(nodes),
                 "CREATE STREAM s (ts TIMESTAMP, feeder INT, w BIGINT, WATERMARK FOR ts AS ts - INTERVAL '1' SECOND);"
                         + IntStream.range(0, FORKS)
-                                .mapToObj(index -> "CREATE QUERY q%d AS SELECT SUM(w + feeder) + %d".formatted(index, index)
-                                        + " FROM TUMBLE(s, ts, INTERVAL '1' SECOND) WHERE feeder = %d GROUP BY window_end;"
-                                                .formatted(index / 2))
+                                .mapToObj(index ->
+                                        "CREATE QUERY q%d AS SELECT SUM(w + feeder) + %d".formatted(index, index)
+                                                + " FROM TUMBLE(s, ts, INTERVAL '1' SECOND) WHERE feeder = %d GROUP BY window_end;"
+                                                        .formatted(index / 2))
                                 .collect(Collectors.joining()));
         firstStamp = desk.now() / 1000 * 1000;
         desk.world.every(250, this::send);

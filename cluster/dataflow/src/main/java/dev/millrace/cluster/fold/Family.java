@@ -86,7 +86,11 @@ final class Family {
     }
 
     private Family(
-            FoldContext node, List<ShardId> shards, List<List<Tenure>> tenures, long takesFrom, Consumer<LanePartial> output) {
+            FoldContext node,
+            List<ShardId> shards,
+            List<List<Tenure>> tenures,
+            long takesFrom,
+            Consumer<LanePartial> output) {
         this.takesFrom = takesFrom;
         this.node = node;
         this.shards = shards;
@@ -325,7 +329,11 @@ final class Family {
 
     private FoldWorker newWorker() {
         FoldWorker made = new FoldWorker(
-                queue, tenures.size(), () -> 0, new LearningCost(node.environment().clock()), node.environment());
+                queue,
+                tenures.size(),
+                () -> 0,
+                new LearningCost(node.environment().clock()),
+                node.environment());
         made.change(Tenure.toPartitions(tenures, shards.get(0), view).andThen(graph -> graph.pauseWith(this::pause)));
         return made;
     }
