@@ -1,7 +1,10 @@
 package dev.millrace.simulator.fleet;
 
 import dev.millrace.cluster.Node;
+import dev.millrace.cluster.view.Change;
+import dev.millrace.cluster.view.LikeSpells;
 import dev.millrace.cluster.view.Tick;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** Gives a check every tick once, in order. It reads only the nodes' own disks, so watching sends no messages. */
@@ -33,7 +36,8 @@ public final class TickWatcher {
     private void take(Tick tick) {
         if (tick.index() == nextIndex) {
             nextIndex++;
-            listener.accept(tick);
+            List<Change> changes = tick.changes().stream().flatMap(LikeSpells::unpack).toList();
+            listener.accept(new Tick(tick.index(), tick.time(), tick.batches(), changes, tick.receipts()));
         }
     }
 }

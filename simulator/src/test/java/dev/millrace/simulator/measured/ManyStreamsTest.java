@@ -7,7 +7,6 @@ import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Spells;
-import dev.millrace.testkit.KnownBug;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -78,7 +77,6 @@ final class ManyStreamsTest {
     }
 
     @Test
-    @KnownBug(value = "B9", shows = "the changes that a stall logs")
     void aStallOfAllStreamsIsLoggedOnce() {
         desk.sql(forEachStream("CREATE STREAM s%1$d " + COLUMNS));
         feedEachStream();

@@ -3,6 +3,7 @@ package dev.millrace.cluster.shards;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Fork;
+import dev.millrace.cluster.view.LikeSpells;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.Spells;
 import dev.millrace.engine.time.Holds;
@@ -72,7 +73,7 @@ final class FollowedStreams {
     List<Change> changesIn(IndexedTick indexed) {
         return hasOnlyItsOwnAt(indexed.tick().time())
                 ? indexed.changesFor(streamIds)
-                : indexed.tick().changes().stream().filter(this::isKeptEarlier).toList();
+                : indexed.tick().changes().stream().flatMap(LikeSpells::unpack).filter(this::isKeptEarlier).toList();
     }
 
     /** Stops following the streams whose queries have all ended by this time, which the windows have come to. */

@@ -7,8 +7,10 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** A tick in which a shard finds the changes of its own streams without a look at the others. A stall may bring some for each stream. */
+/** A tick in which a shard finds the changes of its own streams without a look at the others. One tick may bring some for each stream. */
 final class IndexedTick {
     /** To go through fewer changes costs less than an index. */
     private static final int LEAST_INDEXED = 64;
@@ -49,12 +51,23 @@ final class IndexedTick {
         } else if (lastByStream.size() <= streamIds.size()) {
             return all.stream()
                     .filter(change -> streamOf(change) == NO_STREAM || streamIds.contains(streamOf(change)))
+                    .flatMap(change -> partFor(streamIds, change))
                     .toList();
         }
         IntList positions = new IntArrayList();
         addPositions(NO_STREAM, positions);
         streamIds.forEach(streamId -> addPositions(streamId, positions));
-        return positions.intStream().sorted().mapToObj(all::get).toList();
+        return positions.intStream().sorted().mapToObj(all::get).flatMap(change -> partFor(streamIds, change)).toList();
+    }
+
+    private static Stream<Change> partFor(IntSet streamIds, Change change) {
+        if (!(change instanceof Change.SpellsChanged all)) {
+            return Stream.of(change);
+        }
+        IntStream shared = all.streams().size() <= streamIds.size()
+                ? all.streams().ids().filter(streamIds::contains)
+                : streamIds.intStream().filter(all.streams()::contains).sorted();
+        return shared.mapToObj(all.step()::forStream);
     }
 
     private void addPositions(int streamId, IntList into) {

@@ -37,6 +37,7 @@ import dev.millrace.cluster.view.Chain;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Definition;
+import dev.millrace.cluster.view.LikeSpells;
 import dev.millrace.cluster.view.Outcome;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.ShardId;
@@ -336,7 +337,7 @@ public final class SequencerState implements AgreedState {
         conditions.forgetOld(SeriesRule.Moment.at(time, view));
         audit.makeRoom(view, this::make);
         view.recallsFor(changes).forEach(this::make);
-        Tick tick = new Tick(view.tickIndex(), time, batches, changes, receipts);
+        Tick tick = new Tick(view.tickIndex(), time, batches, view.follows(Level10.LIKE_SPELLS_ARE_LOGGED_ONCE) ? LikeSpells.pack(changes) : changes, receipts);
         view.apply(new Change.Chained(Chain.next(view.checksum(), tick)));
         keeper.add(tick);
         return tick;

@@ -133,7 +133,8 @@ public sealed interface Change
                 Change.SenderFinished,
                 Change.StampedOnArrival,
                 Change.JoinsDelayed,
-                Change.StreamsBounded {
+                Change.StreamsBounded,
+                Change.SpellsChanged {
     /** Up to the tick with this time, the log is judged by the edition before. In a new cluster that is the first tick. */
     interface NewRules {
         Edition edition();
@@ -542,4 +543,7 @@ public sealed interface Change
      */
     record StreamRecalled(
             int streamId, @Nullable Gap lastDelay, @Nullable WatermarkMoved lastMove) implements Change {}
+
+    /** The same change of a hold or a mark, for each of several streams. See {@link LikeSpells}. From {@link Edition#TENTH}. */
+    record SpellsChanged(LikeSpells.Step step, StreamSet streams) implements Change {}
 }

@@ -74,6 +74,7 @@ final class TimePart implements ViewPart {
                 Change.DelaysLanded.class,
                 landed -> spellsOf(landed.streamId())
                         .apply(landed, view.backfills().earliestCut()));
+        changes.on(Change.SpellsChanged.class, all -> LikeSpells.unpack(all).forEach(view::apply));
         changes.ignore(Change.ProducersBehind.class);
         changes.ignore(Change.StreamRecalled.class);
     }

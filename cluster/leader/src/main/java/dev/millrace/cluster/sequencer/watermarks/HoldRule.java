@@ -105,7 +105,12 @@ public final class HoldRule {
                             && view.follows(Level7.SHORT_STALLS_SPARE_UNUSED_STREAMS);
                     streamsInUse()
                             .filter(stream -> !sparesUnused || view.nextOffset(stream.id()) > 0)
-                            .forEach(stream -> noteStall(stream, proposal, time, 0));
+                            .forEach(stream -> {
+                                if (isShortStop(all, time) && hasHadNoSender(stream)) {
+                                    recovery.endStall(stream.id());
+                                }
+                                noteStall(stream, proposal, time, 0);
+                            });
                 }
             } else if (decision instanceof Decision.StreamsHeldUp some) {
                 liveAmong(Arrays.stream(some.streamIds()).boxed())
@@ -244,6 +249,20 @@ public final class HoldRule {
 
     private boolean isStall(Decision.AllHeldUp all) {
         return all.pastBound() || (all.overdueMs() > Patience.MOST_MS && !Patience.excuses(view, all.overdueMs()));
+    }
+
+    /** Whether the sign tells only that the ticks stopped, and not for long enough that a request would have failed. */
+    private boolean isShortStop(Decision.AllHeldUp all, long time) {
+        long stoppedMs = time - view.time();
+        return view.follows(Level10.STOPS_BEFORE_ANY_SENDER_DO_NOT_ADD_UP)
+                && !all.pastBound()
+                && stoppedMs <= GRACE_MS
+                && all.overdueMs() <= Math.max(stoppedMs, Patience.MOST_MS + 1);
+    }
+
+    /** A node would serve any that had come between two stops of the ticks. So none has a backlog from the earlier one. */
+    private boolean hasHadNoSender(StreamInfo stream) {
+        return view.nextOffset(stream.id()) == 0 && !view.isServed(stream.id());
     }
 
     /** The stall of an upgrade ends with the tick that begins the new rules. */
