@@ -9,7 +9,12 @@ import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.ticks.Vouch;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Patience;
+import dev.millrace.cluster.view.Member;
+import dev.millrace.cluster.view.Submission;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -32,7 +37,11 @@ public final class Progress {
     private final Silences silences;
     private final Waits waits;
     private final Sickness sickness;
-    private final StallLog stallLog;
+    private final StallLog stallLog = new StallLog();
+
+    /** By incarnation. It is made again when one is missing. */
+    private final Map<Integer, Integer> memberIds = new HashMap<>();
+
     private boolean isNewLeader;
 
     /** At the last proposal, how far this node's wall clock was ahead of its steady one, and the voters' clocks of the tick. */
@@ -47,7 +56,6 @@ public final class Progress {
     public Progress(Clock clock, Messenger messenger, ClusterView view, ProducerProgress producers) {
         this.clock = clock;
         this.view = view;
-        stallLog = new StallLog(view);
         sightings = new Sightings(view, producers);
         proofs = new Proofs(view, producers);
         serving = new Serving(view, producers, proofs, sightings);
@@ -59,6 +67,7 @@ public final class Progress {
 
     public void onLeaderChanged() {
         isNewLeader = true;
+        memberIds.clear();
         sightings.onLeaderChanged();
         proofs.onLeaderChanged();
         serving.onLeaderChanged();
@@ -86,8 +95,34 @@ public final class Progress {
                 silences.onReport(report);
             }
         }
-        envelopes.forEach(waits::onSubmission);
-        envelopes.forEach(stallLog::onSubmission);
+        for (Envelope envelope : envelopes) {
+            if (isSign(envelope.submission())) {
+                Member sender = senderOf(envelope);
+                waits.onSign(envelope.submission(), sender);
+                if (sender != null) {
+                    stallLog.onSign(envelope.submission(), sender.address());
+                }
+            }
+        }
+    }
+
+    private static boolean isSign(Submission submission) {
+        return submission instanceof Submission.HeldUp
+                || submission instanceof Submission.Stalled
+                || submission instanceof Submission.NodeHeldUp
+                || submission instanceof Submission.LandingLate;
+    }
+
+    /** In a stall every node gives signs, so a search of all members for each would grow as their square. */
+    private @Nullable Member senderOf(Envelope envelope) {
+        Integer known = memberIds.get(envelope.incarnation());
+        if (known == null) {
+            memberIds.clear();
+            view.members().forEach(member -> memberIds.put(member.incarnation(), member.id()));
+            known = memberIds.get(envelope.incarnation());
+        }
+        Member member = known == null ? null : view.member(known);
+        return member != null && member.incarnation() == envelope.incarnation() ? member : null;
     }
 
     /** For each proposal. The previous tick's time is 0 if there was none. See {@link Decision.ClocksAhead}. */

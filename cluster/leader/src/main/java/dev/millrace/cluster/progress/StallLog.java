@@ -33,14 +33,9 @@ final class StallLog {
         }
     }
 
-    private final ClusterView view;
     private final Map<Cause, Set<String>> addresses = new EnumMap<>(Cause.class);
     private long longestStopMs;
     private long loggedAt;
-
-    StallLog(ClusterView view) {
-        this.view = view;
-    }
 
     void onTicksStopped(long forMs) {
         longestStopMs = Math.max(longestStopMs, forMs);
@@ -50,22 +45,14 @@ final class StallLog {
         addresses.computeIfAbsent(cause, unused -> new LinkedHashSet<>()).add(address);
     }
 
-    void onSubmission(Envelope envelope) {
-        Submission submission = envelope.submission();
+    void onSign(Submission submission, String address) {
         if (submission instanceof Submission.Stalled stalled) {
-            add(stalled.sign().retryAfterMs() > 0 ? Cause.REFUSED : Cause.SLOW, envelope);
+            add(stalled.sign().retryAfterMs() > 0 ? Cause.REFUSED : Cause.SLOW, address);
         } else if (submission instanceof Submission.NodeHeldUp sign && sign.isStall()) {
-            add(Cause.STOOD_STILL, envelope);
+            add(Cause.STOOD_STILL, address);
         } else if (submission instanceof Submission.LandingLate) {
-            add(Cause.LANDED_LATE, envelope);
+            add(Cause.LANDED_LATE, address);
         }
-    }
-
-    private void add(Cause cause, Envelope envelope) {
-        view.members().stream()
-                .filter(member -> member.incarnation() == envelope.incarnation())
-                .findAny()
-                .ifPresent(member -> add(cause, member.address()));
     }
 
     /** For each proposal. */

@@ -2,7 +2,6 @@ package dev.millrace.cluster.progress;
 
 import dev.millrace.cluster.sequencer.commands.Decision;
 import dev.millrace.cluster.sequencer.watermarks.HoldRule;
-import dev.millrace.cluster.ticks.Envelope;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Patience;
@@ -11,9 +10,10 @@ import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Submission;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.HashMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Turns each sign into its streams' {@link Wait}s, and tells the log what those find. */
 final class Waits {
@@ -22,10 +22,13 @@ final class Waits {
     private final Serving serving;
 
     /** By stream. */
-    private final Map<Integer, Wait> waits = new TreeMap<>();
+    private final Map<Integer, Wait> waits = new HashMap<>();
 
     /** Those of all the waits. */
     private final Set<Integer> memberIds = new TreeSet<>();
+
+    /** Those that have given a sign for all their streams since the last proposal, however often. */
+    private final Set<Integer> heldUpMemberIds = new TreeSet<>();
 
     private int[] keepingUp = {};
     private long lookedAt;
@@ -43,28 +46,25 @@ final class Waits {
     void onLeaderChanged() {
         waits.clear();
         memberIds.clear();
+        heldUpMemberIds.clear();
         keepingUp = new int[0];
     }
 
-    void onSubmission(Envelope envelope) {
-        Submission submission = envelope.submission();
+    /** The sender is null unless it is a member's present start. */
+    void onSign(Submission submission, @Nullable Member sender) {
         Submission bare = submission instanceof Submission.Stalled stalled ? stalled.sign() : submission;
         if (bare instanceof Submission.HeldUp sign) {
-            onSign(sign, envelope.incarnation());
+            onHeldUp(sign, sender);
         } else if (bare instanceof Submission.LandingLate rows) {
-            onSign(new Submission.HeldUp(rows.streamId(), 0), envelope.incarnation());
+            onHeldUp(new Submission.HeldUp(rows.streamId(), 0), sender);
         } else if (bare instanceof Submission.NodeHeldUp sign
                 && sign.memberId() < view.members().size()) {
-            awaitAllOf(view.member(sign.memberId()));
+            heldUpMemberIds.add(sign.memberId());
         }
     }
 
-    private void onSign(Submission.HeldUp sign, int incarnation) {
+    private void onHeldUp(Submission.HeldUp sign, @Nullable Member member) {
         Integer streamId = sign.streamId();
-        Member member = view.members().stream()
-                .filter(each -> each.incarnation() == incarnation)
-                .findAny()
-                .orElse(null);
         if (streamId == null || member == null) {
             unknownSignAt = Math.max(unknownSignAt, view.time() + sign.retryAfterMs());
         } else {
@@ -76,7 +76,10 @@ final class Waits {
     void review(long time, Signs signs, Consumer<Decision> decide) {
         if (signs.areForAll()) {
             view.members().forEach(this::awaitAllOf);
+        } else {
+            heldUpMemberIds.forEach(memberId -> awaitAllOf(view.member(memberId)));
         }
+        heldUpMemberIds.clear();
         signs.streamsByMember()
                 .forEach((memberId, streamIds) -> streamIds.forEach(streamId -> await(streamId, memberId)));
         unknownSignAt = signs.hasUnknownSenders() ? Math.max(unknownSignAt, time) : unknownSignAt;
@@ -122,6 +125,7 @@ final class Waits {
         keepingUp = waits.entrySet().stream()
                 .filter(each -> each.getValue().areAllKeepingUp(time))
                 .mapToInt(Map.Entry::getKey)
+                .sorted()
                 .toArray();
     }
 }

@@ -5,6 +5,8 @@ import dev.millrace.engine.time.Gap;
 import dev.millrace.records.Invariants;
 import dev.millrace.records.Name;
 import dev.millrace.records.Schema;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
@@ -46,6 +48,7 @@ public final class Catalog {
 
     private final Int2ObjectLinkedOpenHashMap<StreamInfo> streams = new Int2ObjectLinkedOpenHashMap<>();
     private final Map<String, StreamInfo> streamsByKey = new LinkedHashMap<>();
+    private final IntSet liveStreamIds = new IntOpenHashSet();
     private final Map<String, Integer> droppedStreamsByKey = new HashMap<>();
     private final Long2ObjectLinkedOpenHashMap<QueryInfo> queries = new Long2ObjectLinkedOpenHashMap<>();
     private final Map<Integer, LongSet> queryIdsByStream = new HashMap<>();
@@ -98,13 +101,12 @@ public final class Catalog {
     }
 
     public boolean isLive(StreamInfo stream) {
-        StreamInfo named = stream(stream.name());
-        return named != null && named.id() == stream.id();
+        return isLive(stream.id());
     }
 
     /** The id may be one that this view has yet to hear of. */
     public boolean isLive(int streamId) {
-        return streamId < nextStreamId() && isLive(stream(streamId));
+        return liveStreamIds.contains(streamId);
     }
 
     public boolean hasDroppedStream(Name name) {
@@ -356,12 +358,17 @@ public final class Catalog {
     }
 
     private void putLive(StreamInfo stream) {
-        countPatience(streamsByKey.put(stream.name().key(), stream), -1);
-        countPatience(stream, 1);
+        countLive(streamsByKey.put(stream.name().key(), stream), -1);
+        countLive(stream, 1);
     }
 
-    private void countPatience(@Nullable StreamInfo stream, int change) {
+    private void countLive(@Nullable StreamInfo stream, int change) {
         if (stream != null) {
+            if (change > 0) {
+                liveStreamIds.add(stream.id());
+            } else {
+                liveStreamIds.remove(stream.id());
+            }
             patiences.merge(Patience.of(stream), change, (count, more) -> count + more == 0 ? null : count + more);
         }
     }
@@ -381,7 +388,7 @@ public final class Catalog {
 
     void dropStream(int id) {
         String key = streams.get(id).name().key();
-        countPatience(streamsByKey.remove(key), -1);
+        countLive(streamsByKey.remove(key), -1);
         droppedStreamsByKey.merge(key, 1, Integer::sum);
         droppedBytes += Charges.of(streams.get(id).schema());
     }

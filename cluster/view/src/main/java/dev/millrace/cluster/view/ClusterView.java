@@ -151,10 +151,7 @@ public final class ClusterView {
 
     /** The live streams for which the member has senders, in order of id. */
     public List<StreamInfo> streamsServedBy(Member member) {
-        return sendersOf(member).stream()
-                .mapToInt(Stranded.Sender::streamId)
-                .distinct()
-                .sorted()
+        return members.streamIdsOf(member.id())
                 .filter(catalog()::isLive)
                 .mapToObj(catalog()::stream)
                 .toList();

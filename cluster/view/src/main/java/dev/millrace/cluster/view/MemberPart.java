@@ -1,6 +1,7 @@
 package dev.millrace.cluster.view;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -8,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** The members, which of them vote, how each is doing, and whose rows each expects. */
 final class MemberPart implements ViewPart {
@@ -21,6 +23,9 @@ final class MemberPart implements ViewPart {
     final Map<Integer, Map<Stranded.Sender, Expectation>> expectations = new TreeMap<>();
     /** By stream, how many senders all members have for it. */
     final Map<Integer, Integer> senderCounts = new HashMap<>();
+
+    /** By member id, the streams of its senders, in order. Each sign of a stall asks for them. */
+    private final Map<Integer, int[]> streamIds = new HashMap<>();
 
     List<String> voters = List.of();
     List<Integer> returning = List.of();
@@ -81,12 +86,22 @@ final class MemberPart implements ViewPart {
         Set<Stranded.Sender> own = senders.computeIfAbsent(changed.memberId(), id -> new LinkedHashSet<>());
         changed.removed().forEach(sender -> strike(changed.memberId(), sender));
         changed.added().forEach(sender -> count(sender, own.add(sender) ? 1 : 0));
+        streamIds.remove(changed.memberId());
+    }
+
+    IntStream streamIdsOf(int memberId) {
+        return Arrays.stream(streamIds.computeIfAbsent(memberId, id -> senders.getOrDefault(id, Set.of()).stream()
+                .mapToInt(Stranded.Sender::streamId)
+                .distinct()
+                .sorted()
+                .toArray()));
     }
 
     private void strike(int memberId, Stranded.Sender sender) {
         Set<Stranded.Sender> own = senders.get(memberId);
         if (own != null && own.remove(sender)) {
             count(sender, -1);
+            streamIds.remove(memberId);
             expect(memberId, Expectation.usualOf(sender));
         }
     }
@@ -146,6 +161,7 @@ final class MemberPart implements ViewPart {
         senders.clear();
         expectations.clear();
         senderCounts.clear();
+        streamIds.clear();
         voters = List.of();
         returning = List.of();
         slow = List.of();

@@ -125,7 +125,11 @@ public final class HoldRule {
                 streamsInUse().forEach(stream -> markForClock(stream, time, marksStalls));
             }
         }
+        SignsOfATick signs = new SignsOfATick();
         for (Envelope envelope : proposal.envelopes()) {
+            if (signs.isRepeat(envelope.submission()) && view.follows(Level10.LIKE_SPELLS_ARE_LOGGED_ONCE)) {
+                continue;
+            }
             if (envelope.submission() instanceof Submission.HeldUp sign) {
                 for (StreamInfo stream : streamsOf(sign)) {
                     cover(stream, time, until(time, sign.retryAfterMs()), false, marksStalls);
