@@ -36,7 +36,8 @@ public final class TickWatcher {
     private void take(Tick tick) {
         if (tick.index() == nextIndex) {
             nextIndex++;
-            List<Change> changes = tick.changes().stream().flatMap(LikeSpells::unpack).toList();
+            List<Change> changes =
+                    tick.changes().stream().flatMap(LikeSpells::unpack).toList();
             listener.accept(new Tick(tick.index(), tick.time(), tick.batches(), changes, tick.receipts()));
         }
     }

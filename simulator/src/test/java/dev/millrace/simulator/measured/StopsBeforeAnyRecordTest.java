@@ -8,8 +8,9 @@ import org.junit.jupiter.api.Test;
 final class StopsBeforeAnyRecordTest {
     private static final int STOPS = 15;
 
-    private final Desk desk = new Desk("CREATE STREAM s (ts TIMESTAMP, kw BIGINT);"
-            + " CREATE QUERY q AS SELECT COUNT(*) FROM TUMBLE(s, accepted_at, INTERVAL '1' SECOND) GROUP BY window_end");
+    private final Desk desk = new Desk(
+            "CREATE STREAM s (ts TIMESTAMP, kw BIGINT);"
+                    + " CREATE QUERY q AS SELECT COUNT(*) FROM TUMBLE(s, accepted_at, INTERVAL '1' SECOND) GROUP BY window_end");
 
     @Test
     void theirMarksEndSoonAfterTheLast() {

@@ -73,7 +73,10 @@ final class FollowedStreams {
     List<Change> changesIn(IndexedTick indexed) {
         return hasOnlyItsOwnAt(indexed.tick().time())
                 ? indexed.changesFor(streamIds)
-                : indexed.tick().changes().stream().flatMap(LikeSpells::unpack).filter(this::isKeptEarlier).toList();
+                : indexed.tick().changes().stream()
+                        .flatMap(LikeSpells::unpack)
+                        .filter(this::isKeptEarlier)
+                        .toList();
     }
 
     /** Stops following the streams whose queries have all ended by this time, which the windows have come to. */

@@ -57,7 +57,12 @@ final class IndexedTick {
         IntList positions = new IntArrayList();
         addPositions(NO_STREAM, positions);
         streamIds.forEach(streamId -> addPositions(streamId, positions));
-        return positions.intStream().sorted().mapToObj(all::get).flatMap(change -> partFor(streamIds, change)).toList();
+        return positions
+                .intStream()
+                .sorted()
+                .mapToObj(all::get)
+                .flatMap(change -> partFor(streamIds, change))
+                .toList();
     }
 
     private static Stream<Change> partFor(IntSet streamIds, Change change) {

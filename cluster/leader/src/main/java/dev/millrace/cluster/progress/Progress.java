@@ -8,15 +8,15 @@ import dev.millrace.cluster.ticks.Envelope;
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.ticks.Vouch;
 import dev.millrace.cluster.view.ClusterView;
-import dev.millrace.cluster.view.Patience;
 import dev.millrace.cluster.view.Member;
+import dev.millrace.cluster.view.Patience;
 import dev.millrace.cluster.view.Submission;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Hears the nodes for the parts of this package, and has each review every proposal. */
 public final class Progress {

@@ -1,7 +1,5 @@
 package dev.millrace.cluster.progress;
 
-import dev.millrace.cluster.ticks.Envelope;
-import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Submission;
 import java.util.ArrayList;
 import java.util.EnumMap;

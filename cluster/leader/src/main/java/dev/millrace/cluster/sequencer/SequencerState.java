@@ -337,7 +337,12 @@ public final class SequencerState implements AgreedState {
         conditions.forgetOld(SeriesRule.Moment.at(time, view));
         audit.makeRoom(view, this::make);
         view.recallsFor(changes).forEach(this::make);
-        Tick tick = new Tick(view.tickIndex(), time, batches, view.follows(Level10.LIKE_SPELLS_ARE_LOGGED_ONCE) ? LikeSpells.pack(changes) : changes, receipts);
+        Tick tick = new Tick(
+                view.tickIndex(),
+                time,
+                batches,
+                view.follows(Level10.LIKE_SPELLS_ARE_LOGGED_ONCE) ? LikeSpells.pack(changes) : changes,
+                receipts);
         view.apply(new Change.Chained(Chain.next(view.checksum(), tick)));
         keeper.add(tick);
         return tick;

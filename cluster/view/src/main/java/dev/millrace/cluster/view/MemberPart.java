@@ -90,11 +90,13 @@ final class MemberPart implements ViewPart {
     }
 
     IntStream streamIdsOf(int memberId) {
-        return Arrays.stream(streamIds.computeIfAbsent(memberId, id -> senders.getOrDefault(id, Set.of()).stream()
-                .mapToInt(Stranded.Sender::streamId)
-                .distinct()
-                .sorted()
-                .toArray()));
+        return Arrays.stream(streamIds.computeIfAbsent(
+                memberId,
+                id -> senders.getOrDefault(id, Set.of()).stream()
+                        .mapToInt(Stranded.Sender::streamId)
+                        .distinct()
+                        .sorted()
+                        .toArray()));
     }
 
     private void strike(int memberId, Stranded.Sender sender) {

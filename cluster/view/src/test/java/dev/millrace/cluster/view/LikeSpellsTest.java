@@ -21,8 +21,9 @@ final class LikeSpellsTest {
             List<Change> changes = IntStream.range(0, dice.nextInt(80))
                     .mapToObj(unused -> anyChange(dice))
                     .toList();
-            List<Change> unpacked =
-                    LikeSpells.pack(changes).stream().flatMap(LikeSpells::unpack).toList();
+            List<Change> unpacked = LikeSpells.pack(changes).stream()
+                    .flatMap(LikeSpells::unpack)
+                    .toList();
 
             for (int streamId = 0; streamId < STREAMS; streamId++) {
                 assertThat(seenBy(streamId, unpacked)).isEqualTo(seenBy(streamId, changes));
@@ -57,7 +58,8 @@ final class LikeSpellsTest {
         return switch (dice.nextInt(30)) {
             case 0 -> new Change.TimeBent(new Gap(1, 2 + dice.nextInt(100)));
             case 1 -> new Change.HoldOwed(streamId, 5, true);
-            default -> new LikeSpells.Step(KINDS[dice.nextInt(KINDS.length)], 1, 5 + dice.nextInt(2)).forStream(streamId);
+            default ->
+                new LikeSpells.Step(KINDS[dice.nextInt(KINDS.length)], 1, 5 + dice.nextInt(2)).forStream(streamId);
         };
     }
 

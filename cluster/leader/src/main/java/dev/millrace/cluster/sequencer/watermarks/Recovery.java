@@ -56,7 +56,8 @@ public final class Recovery {
 
     /** The next sign begins another stall, however soon it comes. The marks that this one is due stay. */
     void endStall(int streamId) {
-        stalls.computeIfPresent(streamId, (id, last) -> new Stall(id, last.from(), last.signAt(), 0, last.backlogUntil()));
+        stalls.computeIfPresent(
+                streamId, (id, last) -> new Stall(id, last.from(), last.signAt(), 0, last.backlogUntil()));
     }
 
     /** For each request that adds rows with stamps. */
