@@ -36,6 +36,8 @@ final class MeaningSqlTest {
             CREATE ALARM high ON hour PER k RAISE WHEN h > 5;
             CREATE QUERY hot AS SELECT k, AVG(v) AS v, COUNT(*) AS n FROM TUMBLE(s, ts, INTERVAL '1' HOUR) GROUP BY window_end, k HAVING AVG(v) > 500;
             CREATE QUERY busy AS SELECT k, AVG(v) AS v, COUNT(*) AS n FROM TUMBLE(s, ts, INTERVAL '1' HOUR) GROUP BY window_end, k HAVING COUNT(*) >= 3;
+            CREATE QUERY counts AS SELECT k, COUNT(*) AS n FROM TUMBLE(s, ts, INTERVAL '1' HOUR) GROUP BY window_end, k;
+            CREATE QUERY served AS SELECT k, AVG(v) AS v FROM TUMBLE(s, ts, INTERVAL '1' HOUR) JOIN t USING (k) WHERE live GROUP BY window_end, k;
             CREATE QUERY once AS SELECT DISTINCT k, ts, v FROM s;
             """;
 
@@ -135,7 +137,44 @@ final class MeaningSqlTest {
             ALARM x ON once PER k RAISE WHEN 2 * COUNT(*) FILTER (WHERE v > 5) > COUNT(*) FOR 1 MINUTE | refused | leave out the aggregates
             ALARM x ON once PER k RAISE WHEN CASE WHEN COUNT(*) > 0 THEN MAX(v) ELSE 0 END > 5 FOR 1 MINUTE | refused | leave out the aggregates
             ALARM x ON once PER k RAISE WHEN COALESCE(SUM(v), 0) / 1000 < 5 FOR 1 MINUTE | accepted |
-            ALARM x ON (SELECT k, SUM(v) AS v FROM hot GROUP BY window_end, k) PER k RAISE WHEN v > 500 | told | stays raised
+            ALARM x ON (SELECT k, SUM(v) AS v FROM hot GROUP BY window_end, k) PER k RAISE WHEN v > 500 | refused | could never clear
+            ALARM x ON (SELECT k, SUM(v) AS v FROM hot GROUP BY window_end, k) PER k RAISE WHEN v > 800 | told | stays raised
+            ALARM x ON counts PER k RAISE WHEN n = 0 | accepted |
+            ALARM x ON counts PER k RAISE WHEN n > 0 | accepted |
+            ALARM x ON counts PER k RAISE WHEN SUM(n) > 0 | refused | could never clear
+            ALARM x ON counts PER k RAISE WHEN COALESCE(SUM(n), 0) > 0 | accepted |
+            ALARM x ON hot PER k RAISE WHEN n = 0 | refused | could never raise
+            ALARM x ON hot PER k RAISE WHEN v < 400 | refused | could never raise
+            ALARM x ON hour LEFT JOIN counts USING (window_end, k) PER k RAISE WHEN n = 0 | refused | could never raise
+            ALARM x ON hour LEFT JOIN counts USING (window_end, k) PER k RAISE WHEN COALESCE(n, 0) = 0 | accepted |
+            ALARM x ON counts JOIN hour USING (window_end, k) PER k RAISE WHEN n >= 3 | refused | a side of a join
+            ALARM x ON counts JOIN hour USING (window_end, k) PER k RAISE WHEN COALESCE(MAX(n), 0) >= 3 | accepted |
+            ALARM x ON counts JOIN hour USING (window_end, k) PER k RAISE WHEN h / n > 3 | accepted |
+            ALARM x ON counts a JOIN counts b USING (window_end, k) PER k RAISE WHEN a.n >= 3 AND b.n >= 3 REPORT a.n | accepted |
+            ALARM x ON counts RAISE WHEN n > k | refused | not in PER
+            ALARM x ON counts PER k RAISE WHEN n > k | accepted |
+            ALARM x ON (SELECT k, COUNT(*) / k AS share FROM TUMBLE(s, ts, INTERVAL '1' HOUR) GROUP BY window_end, k) PER k RAISE WHEN share > 2 | refused | say what no row means
+            ALARM x ON (SELECT k, n FROM counts UNION ALL SELECT k, COUNT(*) FROM quarter GROUP BY window_end, k) PER k RAISE WHEN n > 2 | refused | one slide
+            ALARM x ON TUMBLE(s, ts, INTERVAL '1' HOUR) PER k RAISE WHEN MAX(CASE WHEN v < 207 THEN 'low' END) = 'low' | refused | could never clear
+            ALARM x ON TUMBLE(s, ts, INTERVAL '1' HOUR) PER k RAISE WHEN ROUND(SUM(v) FILTER (WHERE v > 900) / 100) > 0 | refused | could never clear
+            ALARM x ON TUMBLE(s, ts, INTERVAL '1' HOUR) PER k RAISE WHEN SUM(v) FILTER (WHERE v > 0) / COUNT(*) > 0 | refused | could never clear
+            ALARM x ON TUMBLE(s, ts, INTERVAL '1' HOUR) JOIN limits USING (k) PER k RAISE WHEN MAX(v - hi) FILTER (WHERE v > hi) > 0 | refused | could never clear
+            ALARM x ON TUMBLE(s, ts, INTERVAL '1' HOUR) PER k RAISE WHEN MIN(v) FILTER (WHERE v < 207) IS NOT NULL | accepted |
+            ALARM x ON TUMBLE(s, ts, INTERVAL '1' HOUR) PER k RAISE WHEN MIN(v) FILTER (WHERE v < 207) < 207 CLEAR WHEN FALSE | accepted |
+            ALARM x ON TUMBLE(s, ts, INTERVAL '1' HOUR) PER k WHERE v > 900 RAISE WHEN SUM(v) > 0 | told | WHERE hides every record
+            ALARM x ON (SELECT k, MIN(v) AS v FROM TUMBLE(s, ts, INTERVAL '1' HOUR) WHERE v < 207 GROUP BY window_end, k) PER k RAISE WHEN v < 207 | refused | could never clear
+            ALARM x ON TUMBLE(s, ts, INTERVAL '1' HOUR) RAISE WHEN COALESCE(MAX(k) FILTER (WHERE k <> 0), 5) <> 0 | refused | could never clear
+            ALARM x ON served PER k RAISE WHEN v > 5 | refused | table t is joined under this alarm
+            ALARM x ON served JOIN t USING (k) PER k RAISE WHEN v > 5 | refused | the same WHERE
+            ALARM x ON served JOIN t USING (k) PER k WHERE live RAISE WHEN v > 5 | accepted |
+            ALARM x ON served PER k RAISE WHEN COUNT(*) > 0 | accepted |
+            ALARM x ON served PER k RAISE WHEN COUNT(*) = 0 | refused | table t is joined under this alarm
+            ALARM x ON served RAISE WHEN SUM(v) > 5 | accepted |
+            ALARM x ON (SELECT k, hi, AVG(v) AS v FROM TUMBLE(s, ts, INTERVAL '1' HOUR) LEFT JOIN limits USING (k) GROUP BY window_end, k, hi) PER k RAISE WHEN v > hi FOR 2 HOURS | accepted |
+            ALARM x ON (SELECT k, hi, AVG(v) AS v FROM TUMBLE(s, ts, INTERVAL '1' HOUR) LEFT JOIN limits USING (k) GROUP BY window_end, k, hi) PER k, hi RAISE WHEN v > hi | refused | table limits
+            ALARM x ON (SELECT DISTINCT ts, k, v, hi FROM s LEFT JOIN limits USING (k)) PER k RAISE WHEN v > hi FOR 1 MINUTE | refused | could not follow a table
+            ALARM x ON (SELECT DISTINCT ts, k, v, hi FROM s LEFT JOIN limits USING (k)) PER k RAISE WHEN v > 5 FOR 1 MINUTE REPORT hi | accepted |
+            ALARM x ON (SELECT k FROM anti JOIN t USING (k) WHERE live) PER k RAISE WHEN TRUE | accepted |
             ALARM x ON (SELECT SUM(h) AS v FROM hour WHERE k < 9 GROUP BY window_end) RAISE WHEN v > 500 | accepted |
             """)
     void itIsRefusedToldOrAccepted(String definition, String verdict, String words) {

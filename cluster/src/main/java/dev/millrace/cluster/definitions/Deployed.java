@@ -6,7 +6,9 @@ import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.Sink;
 import dev.millrace.cluster.view.StreamInfo;
+import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.records.Name;
+import dev.millrace.sql.plan.QueryPlan;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -32,6 +34,7 @@ final class Deployed {
     private final Map<String, QueryInfo> leaving = new HashMap<>();
 
     private final Set<Long> stoppedIds = new HashSet<>();
+    private final Map<Long, byte[]> replacedRules;
 
     Deployed(ClusterView view) {
         time = view.time();
@@ -40,6 +43,7 @@ final class Deployed {
         known = new Known(view, "trial");
         underCounters = Replacement.underCounters(view);
         Catalog catalog = view.catalog();
+        replacedRules = catalog.replacedRules().newestPlans();
         catalog.liveStreams().forEach(stream -> streams.put(stream.name().key(), stream));
         view.sinks().all().forEach(sink -> sinks.put(sink.name().key(), sink));
         catalog.standingStops().forEach(stop -> stoppedIds.add(stop.queryId()));
@@ -61,6 +65,13 @@ final class Deployed {
     /** The registration that gives the windows of the name whose newest definition this is. */
     QueryInfo running(QueryInfo newest) {
         return leaving.getOrDefault(newest.name().key(), newest);
+    }
+
+    /** For an alarm, it has the newest rule. */
+    QueryPlan planOf(QueryInfo query) {
+        RegisteredQuery own = query.registration();
+        return own.withPlan(replacedRules.getOrDefault(query.id(), own.encodedPlan()))
+                .wholePlan();
     }
 
     boolean hasStopped(QueryInfo registration) {

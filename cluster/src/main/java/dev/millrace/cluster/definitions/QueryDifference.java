@@ -15,6 +15,7 @@ import dev.millrace.records.Name;
 import dev.millrace.sql.Inquiry;
 import dev.millrace.sql.SqlCompiler;
 import dev.millrace.sql.Statement;
+import dev.millrace.sql.plan.AlarmRule;
 import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.sql.syntax.Rule;
 import dev.millrace.sql.syntax.RuleSet;
@@ -127,6 +128,7 @@ final class QueryDifference {
             stuck.forEach(key -> restartReadersOf(key, "must start afresh"));
             tried = null;
         }
+        replanAlarmsAbove();
         checkForgetsNothing();
         addDrops(edits);
         for (Rule rule : inOrder()) {
@@ -188,6 +190,22 @@ final class QueryDifference {
         });
         narrow.retainAll(changed);
         return changed;
+    }
+
+    /** An unchanged alarm is sent again if an edit under it changes what a key with no row means. It keeps its keys. */
+    private void replanAlarmsAbove() {
+        if (pending.keySet().stream().noneMatch(this::isReplacement)) {
+            return;
+        }
+        trial().forEach((key, create) -> {
+            if (!pending.containsKey(key) && rules.containsKey(key) && create.plan() instanceof QueryPlan.Alarm) {
+                AlarmRule.EmptyRow planned =
+                        AlarmRule.EmptyRow.of(deployed.planOf(Objects.requireNonNull(live.get(key))));
+                if (planned != null && !planned.equals(AlarmRule.EmptyRow.of(create.plan()))) {
+                    send(Objects.requireNonNull(rules.get(key)));
+                }
+            }
+        });
     }
 
     /** A dead meter sends nothing that could raise it again. So an edit forgets no keys unless the request says that it may. */

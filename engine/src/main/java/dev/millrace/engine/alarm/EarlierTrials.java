@@ -30,7 +30,7 @@ final class EarlierTrials {
     private WindowReading partialShape;
 
     EarlierTrials(QueryPlan.Alarm plan, WindowReading shape, Judge judge, RuleChange rules) {
-        rule = (AlarmRule.OnCondition) plan.rule();
+        rule = (AlarmRule.OnCondition) plan.rule().plain();
         judgesRows = plan.judgesRows();
         this.shape = shape;
         this.judge = judge;

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a window with no rows for a key can do to it. As in SQL, its counts are 0 and its other aggregates NULL. If that makes each of a condition's tests of
@@ -18,9 +19,6 @@ import java.util.stream.Stream;
  * @param readsBounds whether one may be judged differently from the last
  */
 record EmptyWindows(boolean mayRaise, boolean mayClear, boolean keepsQuietKeys, boolean readsBounds) {
-    /** For conditions on each row of some results, which have nothing to judge in such a window. */
-    static final EmptyWindows IGNORED = new EmptyWindows(false, false, false, false);
-
     private static final Set<Operator> CONNECTIVES = EnumSet.of(Operator.AND, Operator.OR, Operator.NOT);
 
     /** Beside the comparisons, these give NULL if any operand is. */
@@ -41,6 +39,13 @@ record EmptyWindows(boolean mayRaise, boolean mayClear, boolean keepsQuietKeys, 
                 condition -> testsAnAggregate(condition, shape, mayMeet) && mayBe(true, condition, shape, mayMeet);
         boolean mayRaise = mayBeMet.test(rule.raise().condition());
         return new EmptyWindows(mayRaise, mayBeMet.test(rule.clear().condition()), mayRaise, readsBounds(rule, shape));
+    }
+
+    /** For conditions on each row of some results, which have nothing to judge in such a window unless their plan has a row for it. */
+    static EmptyWindows of(AlarmRule.@Nullable EmptyRow row, AlarmRule.OnCondition rule, WindowReading shape) {
+        return row == null
+                ? new EmptyWindows(false, false, false, false)
+                : new EmptyWindows(row.mayRaise(), row.mayClear(), row.mayRaise(), readsBounds(rule, shape));
     }
 
     static boolean readsBounds(AlarmRule.OnCondition rule, WindowReading shape) {

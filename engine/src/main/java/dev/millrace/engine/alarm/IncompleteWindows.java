@@ -30,7 +30,7 @@ final class IncompleteWindows {
         this.plan = plan;
         this.tables = tables;
         this.judge = judge;
-        rule = (AlarmRule.OnCondition) plan.rule();
+        rule = (AlarmRule.OnCondition) plan.rule().plain();
         limits = new TableLimits(plan.source());
     }
 

@@ -166,9 +166,14 @@ public final class Judge {
 
     /** The reported values of one row, in the encoding of {@link ResultValues}. */
     Bytes report(AlarmRule.OnCondition rule, Readings readings, int row) {
+        return valuesOf(rule.report(), readings, row);
+    }
+
+    /** The same for any expressions. */
+    Bytes valuesOf(List<Expr> exprs, Readings readings, int row) {
         values.truncate(0);
         oneRow[0] = row;
-        for (Expr expr : rule.report()) {
+        for (Expr expr : exprs) {
             ResultValues.write(evaluator.evaluate(expr, readings.batch, oneRow, 1), row, values);
             evaluator.release();
             effort.checkRoomFor(values.size());

@@ -11,13 +11,11 @@ import dev.millrace.engine.time.rules.Level3;
 import dev.millrace.engine.time.rules.Level5;
 import dev.millrace.engine.time.rules.Level8;
 import dev.millrace.engine.time.rules.Level9;
-import dev.millrace.records.ResultValues;
 import dev.millrace.records.Watermark;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.AlarmRule;
-import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.QueryPlan;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -53,7 +51,6 @@ public final class WindowAlarm extends ConditionAlarm {
     private final Readings buffer;
     private final WindowGrid grid;
     private final QueryPlan.Windowed windows;
-    private final WindowReading shape;
     private final IncompleteWindows verdicts;
     private final EarlierTrials trials;
     private final long completeFrom;
@@ -62,6 +59,7 @@ public final class WindowAlarm extends ConditionAlarm {
     /** Null unless a window may have several rows for a key. */
     private final @Nullable DecidingRows decidingRows;
 
+    private final EmptyReadings emptyReadings;
     private final EmptyWindows empties;
     private final EmptyWindows earlierEmpties;
 
@@ -99,7 +97,7 @@ public final class WindowAlarm extends ConditionAlarm {
             Judge judge,
             @Nullable KeyFilter filter,
             Surroundings log) {
-        super((AlarmRule.OnCondition) plan.rule(), new Changes(buffer.keys, plan.givesReasons()), judge);
+        super((AlarmRule.OnCondition) plan.rule().plain(), new Changes(buffer.keys, plan.givesReasons()), judge);
         windows = (QueryPlan.Windowed) plan.source();
         this.log = log;
         queryId = query.id();
@@ -112,19 +110,24 @@ public final class WindowAlarm extends ConditionAlarm {
         onResults = watermark != null && watermark.isDerived();
         this.buffer = buffer;
         grid = WindowGrid.of(plan);
-        shape = new WindowReading(windows, rule.keyCount());
+        WindowReading shape = new WindowReading(windows, rule.keyCount());
         verdicts = new IncompleteWindows(plan, filter, judge);
         trials = new EarlierTrials(plan, shape, judge, log.rules());
         completeFrom = query.completeFrom();
         decidingRows = plan.judgesRows() ? new DecidingRows(rule, judge) : null;
         startsAt = query.startsAt();
-        earlierEmpties = EarlierEmptyWindows.of(rule, shape, this::emptyWindowMayMeet);
-        empties = plan.judgesRows() ? EmptyWindows.IGNORED : EmptyWindows.of(rule, shape, this::emptyWindowMayMeet);
+        emptyReadings = new EmptyReadings(plan, buffer, shape, judge);
+        earlierEmpties = EarlierEmptyWindows.of(rule, shape, emptyReadings::mayMeet);
+        empties = plan.judgesRows()
+                ? EmptyWindows.of(AlarmRule.EmptyRow.of(plan), rule, shape)
+                : EmptyWindows.of(rule, shape, emptyReadings::mayMeet);
         tables = filter;
         watchesFromStart =
                 (empties.keepsQuietKeys() || earlierEmpties.keepsQuietKeys()) && rule.keyCount() == 0 && onArrival;
-        watchesByClock =
-                empties.keepsQuietKeys() && rule.keyCount() == 0 && watermark != null && !watermark.followsData();
+        boolean followsClock = plan.rule() instanceof AlarmRule.OnResults results
+                ? results.watchesFromStart()
+                : watermark != null && !watermark.followsData();
+        watchesByClock = empties.keepsQuietKeys() && rule.keyCount() == 0 && followsClock;
         if (watchesFromStart) {
             keep(NO_KEY);
             wakesAfter = startsAt;
@@ -383,9 +386,7 @@ public final class WindowAlarm extends ConditionAlarm {
 
     private void judgeEmptyWindow(KeyState state, long end) {
         judge.effort.spend(EMPTY_WINDOW_WORK);
-        ByteWriter row = new ByteWriter();
-        buffer.keys.writeValues(state.key.bytes, row);
-        showEmpty(row, grid.startOf(end), end);
+        emptyReadings.show(state.key, grid.startOf(end), end);
         judgeWindow(state, buffer, 0, true);
         // Such a fault belongs to no record, and how often a key is judged so depends on restarts.
         judge.takeFaults();
@@ -488,18 +489,5 @@ public final class WindowAlarm extends ConditionAlarm {
             shutOut = Set.copyOf(filter.shutOut(all, log.closeTimes().of(readings.end())));
         }
         return shutOut.contains(key);
-    }
-
-    private boolean emptyWindowMayMeet(Expr condition) {
-        ByteWriter row = new ByteWriter();
-        IntStream.range(0, rule.keyCount()).forEach(column -> row.putByte(ResultValues.NULL));
-        showEmpty(row, 0, 0);
-        return judge.mayMeet(condition, buffer.batch);
-    }
-
-    private void showEmpty(ByteWriter key, long start, long end) {
-        shape.writeEmpty(start, end, key);
-        buffer.begin(end);
-        buffer.add(new ByteReader(key.view()));
     }
 }

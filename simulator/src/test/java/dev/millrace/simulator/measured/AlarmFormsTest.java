@@ -1,27 +1,35 @@
 package dev.millrace.simulator.measured;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.records.MillraceException;
+import dev.millrace.records.Name;
 import dev.millrace.simulator.fleet.Shape;
+import dev.millrace.sql.plan.AlarmRule;
+import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.testkit.KnownBug;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An alarm gives the changes of its rule, in whatever form it is written and whatever order its readings come, or else is refused. */
 final class AlarmFormsTest {
     private static final String SECONDS = "TUMBLE(s, accepted_at, INTERVAL '1' SECOND)";
+
+    private static final String COUNTS =
+            "CREATE OR REPLACE QUERY counts AS SELECT m, COUNT(*) AS n FROM " + SECONDS + " GROUP BY window_end, m %s";
 
     private final Desk desk = new Desk(
             Shape.ofNodes(1),
             "CREATE STREAM s (ts TIMESTAMP, m INT, v INT, WATERMARK FOR ts AS accepted_at - INTERVAL '5' SECOND)");
 
     @Test
-    @KnownBug(value = "XV2", shows = "the changes of two episodes")
     void oneOnAQuerysCountClearsWhenItsKeyHasNoRows() {
         desk.sql("CREATE QUERY trips AS SELECT m, COUNT(*) AS n FROM " + SECONDS + " GROUP BY window_end, m");
         if (isTaken("CREATE ALARM a ON trips PER m RAISE WHEN n >= 1 CLEAR WHEN n = 0")) {
@@ -34,7 +42,6 @@ final class AlarmFormsTest {
     }
 
     @Test
-    @KnownBug(value = "XV2", shows = "the changes of two episodes")
     void oneOnAFilteredAggregateClearsWhenNoRowPassesTheFilter() {
         if (isTaken("CREATE ALARM a ON " + SECONDS + " PER m RAISE WHEN MIN(v) FILTER (WHERE v < 207) < 207")) {
             sagTwice();
@@ -43,7 +50,6 @@ final class AlarmFormsTest {
     }
 
     @Test
-    @KnownBug(value = "XV4", shows = "the keys that raise")
     void aCountdownFollowsATableThatIsJoinedInItsSubquery() {
         desk.sql("CREATE TABLE limits (m INT PRIMARY KEY, hi INT); INSERT INTO limits VALUES (1, 10), (2, 10)");
         if (isTaken("CREATE ALARM a ON (SELECT ts, m, v, hi, LAG(v) OVER (PARTITION BY m ORDER BY ts) AS prev"
@@ -64,7 +70,6 @@ final class AlarmFormsTest {
     }
 
     @Test
-    @KnownBug(value = "XV5", shows = "the changes of two episodes")
     void anEditUnderOneDoesNotKeepItFromClearing() {
         String lows =
                 "CREATE OR REPLACE QUERY lows AS SELECT m, MIN(v) AS v FROM " + SECONDS + " %s GROUP BY window_end, m";
@@ -72,6 +77,59 @@ final class AlarmFormsTest {
         isTaken(lows.formatted("WHERE v < 207"));
         sagTwice();
         assertTwoEpisodes();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "TUMBLE(s, ts, INTERVAL '1' SECOND) RAISE WHEN COALESCE(INCREASE(v), 0) < 1",
+                "sums RAISE WHEN COALESCE(SUM(v), 0) < 5",
+                "TUMBLE(sums, window_end, INTERVAL '2' SECOND) RAISE WHEN COUNT(*) = 0"
+            })
+    void oneWithNoKeyRaisesForAStreamThatWasDeadAtItsCreation(String alarm) {
+        desk.sql("CREATE QUERY sums AS SELECT m, SUM(v) AS v FROM TUMBLE(s, ts, INTERVAL '1' SECOND) GROUP BY window_end, m");
+        send(0, 7, 9);
+        desk.world.runFor(10_000);
+        desk.sql("CREATE ALARM a ON " + alarm);
+        desk.world.runFor(15_000);
+        assertThat(changes()).containsExactly("raised");
+    }
+
+    @Test
+    void oneOnAQuerysCountClearsAfterARestart() {
+        desk.sql(COUNTS.formatted("") + "; CREATE ALARM a ON counts PER m RAISE WHEN n >= 1 CLEAR WHEN n = 0 FOR 1 MINUTE");
+        desk.world.runFor(2000);
+        send(0, 7, 1);
+        desk.restartFromCheckpoints();
+        assertThat(changes()).containsExactly("raised");
+        desk.world.runFor(60_000);
+        assertThat(changes()).containsExactly("raised", "cleared");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "APPLY;"})
+    void anEditThatHidesRowsTakesTheAlarmAboveWithIt(String how) {
+        String alarm = "; CREATE OR REPLACE ALARM a ON counts PER m RAISE WHEN n < 2";
+        String hiding = COUNTS.formatted("HAVING MAX(v) > 5");
+        desk.sql(COUNTS.formatted("") + alarm);
+        assertThatThrownBy(() -> desk.sql(hiding)).hasMessageContaining("replace the alarm too");
+        desk.sql(how + hiding + alarm);
+        desk.world.runFor(5000);
+        for (int second = 0; second < 10; second++) {
+            desk.send(null, "{\"m\":7,\"v\":%d}\n".formatted(second < 3 ? 9 : 1).repeat(2));
+            desk.world.runFor(500);
+        }
+        desk.world.runFor(3000);
+        assertThat(changes()).isEmpty();
+    }
+
+    @Test
+    void nothingNewIsStoredBeforeTheUpgradeIsFinalized() {
+        Desk older = new Desk(Shape.ofNodes(1), "CREATE STREAM s (m INT, v INT);" + COUNTS.formatted(""), false);
+        assertThatThrownBy(() -> older.sql("CREATE ALARM a ON counts PER m RAISE WHEN n > 0")).hasMessageContaining("could never clear");
+        older.sql("CREATE ALARM a ON counts PER m RAISE WHEN n > 2");
+        assertThat(older.view(0).catalog().lives(Name.unquoted("a")).get(0).registration().wholePlan())
+                .isInstanceOfSatisfying(QueryPlan.Alarm.class, plan -> assertThat(plan.rule()).isInstanceOf(AlarmRule.OnCondition.class));
     }
 
     @Test

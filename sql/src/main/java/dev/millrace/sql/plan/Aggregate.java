@@ -15,6 +15,11 @@ public record Aggregate(Kind kind, Expr argument, ColumnType type, Expr.@Nullabl
         this(kind, argument, type, null);
     }
 
+    /** Its value in a window with no rows. */
+    Expr ofNoRows() {
+        return kind.isCount() ? new Expr.LongLiteral(0, ColumnType.BIGINT) : new Expr.NullLiteral(type);
+    }
+
     /** The argument of MAX_BY or MIN_BY, which are a FIRST_VALUE in another order. The offset breaks ties, if that is not the row's own. */
     public record Ordered(
             Expr value,

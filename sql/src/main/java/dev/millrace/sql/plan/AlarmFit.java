@@ -1,11 +1,11 @@
 package dev.millrace.sql.plan;
 
-import dev.millrace.records.ColumnType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -16,29 +16,105 @@ public final class AlarmFit {
 
     private static final Set<Operator> CONNECTIVES = Set.of(Operator.AND, Operator.OR, Operator.NOT);
 
+    private final QueryPlan.Alarm alarm;
     private final QueryPlan source;
     private final AlarmRule.OnCondition rule;
     private final @Nullable RowTraits read;
     private final Screen screen;
+    private final Lineage reading;
+    private final MissingRow missingRow;
 
-    /** It takes the traits of the alarm's stream, if that is derived. */
-    public AlarmFit(QueryPlan source, AlarmRule.OnCondition rule, @Nullable RowTraits read) {
-        this.source = source;
+    private AlarmFit(QueryPlan.Alarm alarm, AlarmRule.OnCondition rule, @Nullable RowTraits read) {
+        this.alarm = alarm;
         this.rule = rule;
         this.read = read;
+        source = alarm.source();
         screen = Screen.of(source, read == null ? null : read.screen());
+        reading = Lineage.of(source, read == null ? null : read.lineage());
+        missingRow = new MissingRow(alarm, rule, reading, read);
     }
 
-    /** Why an alarm that has been planned could not work on rows with these traits, if so. */
-    public static @Nullable String obstacleTo(QueryPlan.Alarm alarm, RowTraits read) {
+    /** It takes the traits of the alarm's stream, if that is derived. Null for a silence, or a count of what is raised. */
+    public static @Nullable AlarmFit of(QueryPlan.Alarm alarm, @Nullable RowTraits read) {
         AlarmRule.OnCondition rule =
                 alarm.rule() instanceof AlarmRule.OnRaised ? null : alarm.rule().conditions();
-        if (rule == null) {
+        return rule == null ? null : new AlarmFit(alarm, rule, read);
+    }
+
+    /** Why an alarm could not do what it says on rows with these traits, if so. It is the one check of a new alarm, and of an edit under one. */
+    public static @Nullable String obstacleTo(QueryPlan.Alarm alarm, @Nullable RowTraits read) {
+        AlarmFit fit = of(alarm, read);
+        return fit == null
+                ? null
+                : Stream.<Supplier<@Nullable String>>of(
+                                fit::obstacleToMissingRows,
+                                fit::obstacleToClearing,
+                                fit::obstacleToRaising,
+                                fit::obstacleOnWindows,
+                                fit::obstacleToFollowingTables)
+                        .flatMap(check -> Stream.ofNullable(check.get()))
+                        .findFirst()
+                        .orElse(null);
+    }
+
+    /** The rule of an alarm on a derived stream, with all that the engine must know to judge its empty windows. */
+    public AlarmRule ruleOnResults() {
+        AlarmRule.EmptyRow emptyRow = missingRow.toJudge();
+        boolean watchesFromStart = rule.keyCount() == 0
+                && reading.followsClock()
+                && (emptyRow != null ? emptyRow.mayRaise() : emptyMayMeet(rule.raise()));
+        return emptyRow == null && !watchesFromStart ? rule : new AlarmRule.OnResults(rule, emptyRow, watchesFromStart);
+    }
+
+    private @Nullable String obstacleToMissingRows() {
+        AlarmRule.EmptyRow planned = AlarmRule.EmptyRow.of(alarm);
+        if (missingRow.isInDoubt()) {
+            return "a key with no records has no row here, and this alarm could not tell how to judge it, since its condition reads a side of a"
+                    + " join that may have had records, or a key that is not in PER; put it on the window, or say what no row means, as in"
+                    + " COALESCE(MAX(n), 0) >= 3";
+        }
+        return planned == null || planned.equals(missingRow.toJudge())
+                ? null
+                : "it judges a key that has no row as one that had no records, and such a row would now mean something else; replace the alarm"
+                        + " too, later in the same request";
+    }
+
+    /** A table that is joined under an alarm gives it only plain values, which it cannot look up again. */
+    private @Nullable String obstacleToFollowingTables() {
+        if (read == null) {
+            return null;
+        } else if (alarm.rule() instanceof AlarmRule.OnRows && holdsOnJoinedColumns(read.lineage())) {
+            return "the countdown of FOR could not follow a table that is joined under this alarm; join the table in the alarm instead, as in"
+                    + " ON (SELECT ...) JOIN table USING (key)";
+        } else if (emptyMayMeet(rule.clear()) && !emptyMayMeet(rule.raise())) {
             return null;
         }
-        AlarmFit fit = new AlarmFit(alarm.source(), rule, read);
-        String obstacle = fit.obstacleToClearing();
-        return obstacle != null || alarm.rule() instanceof AlarmRule.OnRows ? obstacle : fit.obstacleOnWindows();
+        List<Expr> keys = KeyCondition.keysOf(alarm);
+        List<Expr> own = KeyCondition.conjunctsOf(alarm);
+        return read.lineage().demands().stream()
+                .filter(demand -> KeyCondition.overKeys(demand, keys, -1) != null
+                        && !(keys.isEmpty() && emptyMayMeet(rule.raise()))
+                        && !own.contains(demand)
+                        && Truth.isPossible(own, List.of(demand)))
+                .flatMap(demand -> KeyCondition.lookupsIn(demand, new ArrayList<>()).stream())
+                .findFirst()
+                .map(lookup -> "table " + lookup.table() + " is joined under this alarm, so a key that it takes out or changes would stay"
+                        + " raised; join it in the alarm, with the same WHERE, and take any of its columns in PER from there")
+                .orElse(null);
+    }
+
+    private boolean holdsOnJoinedColumns(Lineage rows) {
+        QueryPlan.Windowed windows = (QueryPlan.Windowed) source;
+        return triggers().anyMatch(trigger -> trigger.holdMs() > 0)
+                && triggers()
+                        .flatMap(trigger -> ValueParts.columnsIn(trigger.condition()))
+                        .filter(column -> column.index() >= rule.keyCount())
+                        .map(column -> source.outputs().get(column.index()))
+                        .anyMatch(output -> {
+                            Aggregate aggregate = windows.aggregateIn(output);
+                            return rows.readsJoinedColumn(
+                                    aggregate != null ? aggregate.argument() : KeyCondition.overRecord(output, source));
+                        });
     }
 
     /** Whether it has a hold that only rows can keep up, so that each window without one would break it. */
@@ -76,8 +152,8 @@ public final class AlarmFit {
     }
 
     /** Why the alarm could not do what it says on windows, if so. */
-    public @Nullable String obstacleOnWindows() {
-        if (read == null) {
+    private @Nullable String obstacleOnWindows() {
+        if (read == null || alarm.rule() instanceof AlarmRule.OnRows) {
             return null;
         }
         Rhythm.Kind kind = Rhythm.of(source, read.rhythm()).kind();
@@ -114,15 +190,35 @@ public final class AlarmFit {
                             Aggregate aggregate = ((QueryPlan.Windowed) source).aggregateIn(output);
                             return !sparse.contains(output)
                                     ? null
-                                    : aggregate == null ? new Expr.NullLiteral(output.type()) : ofNoRows(aggregate);
+                                    : aggregate == null ? new Expr.NullLiteral(output.type()) : aggregate.ofNoRows();
                         }));
     }
 
-    /** Why a key could never clear, if a test of results is the cause. */
-    public @Nullable String obstacleToClearing() {
-        return screen.testsResults() && isKeptFromClearing()
-                ? "this alarm could never clear, since a HAVING or WHERE under it leaves out every row that would clear a key; "
-                        + WITHOUT_THE_TEST
+    /** The WHERE of an alarm on a stream is in its author's sight, and may be meant to latch it. That only gets a {@link #notice}. */
+    private @Nullable String obstacleToClearing() {
+        if (!isKeptFromClearing()) {
+            return null;
+        } else if (screen.testsResults() && !mayClear(passed(), List.of())) {
+            return "this alarm could never clear, since a HAVING or WHERE under it leaves out every row that would clear a key; "
+                    + WITHOUT_THE_TEST;
+        } else if (read == null
+                && (source instanceof QueryPlan.Alert
+                        || mayClearWithin(List.of(), Lineage.of(source, null, Literals.TRUE)))) {
+            return null;
+        }
+        return "this alarm could never clear, since no value that reaches it would clear a key: a WHERE, a FILTER or a CASE leaves those out,"
+                + " or a count of 0 has no row; test a count, as in COUNT(*) FILTER (WHERE voltage < 207) > 0, or give NULL a value with"
+                + " COALESCE";
+    }
+
+    private @Nullable String obstacleToRaising() {
+        List<Expr> raise = List.of(rule.raise().condition());
+        return read != null
+                        && !emptyMayMeet(rule.raise())
+                        && !Truth.isPossible(with(passed(), raise.get(0)), List.of(), reading.extents()::of)
+                        && Truth.isPossible(raise, List.of())
+                ? "this alarm could never raise, since no row that reaches it would meet its condition; put it on the window or on a query"
+                        + " that leaves no row out, or write RAISE WHEN COUNT(*) = 0 to raise a key that has no row"
                 : null;
     }
 
@@ -144,11 +240,16 @@ public final class AlarmFit {
     }
 
     private boolean isKeptFromClearing() {
-        List<Expr> passed = screen.tests().stream().map(Screen.Test::condition).toList();
-        return !passed.isEmpty()
-                && !emptyMayMeet(rule.clear())
-                && !mayClear(passed, List.of())
-                && mayClear(List.of(), List.of());
+        return !mayClearWithin(passed(), reading) && !emptyMayMeet(rule.clear()) && mayClear(List.of(), List.of());
+    }
+
+    private List<Expr> passed() {
+        return screen.tests().stream().map(Screen.Test::condition).toList();
+    }
+
+    private boolean mayClearWithin(List<Expr> met, Lineage values) {
+        return Truth.isPossible(
+                with(met, rule.clear().condition()), List.of(rule.raise().condition()), values.extents()::of);
     }
 
     private boolean mayStayRaised() {
@@ -179,6 +280,10 @@ public final class AlarmFit {
     }
 
     private boolean emptyMayMeet(AlarmRule.Trigger trigger) {
+        AlarmRule.EmptyRow emptyRow = AlarmRule.EmptyRow.of(alarm);
+        if (emptyRow != null) {
+            return trigger.equals(rule.raise()) ? emptyRow.mayRaise() : emptyRow.mayClear();
+        }
         return source instanceof QueryPlan.Windowed windows
                 && !windows.aggregates().isEmpty()
                 && emptyIsAReading(trigger.condition(), windows)
@@ -196,7 +301,7 @@ public final class AlarmFit {
 
     private static @Nullable Expr whenEmpty(QueryPlan.Windowed windows, Expr output) {
         Aggregate aggregate = windows.aggregateIn(output);
-        return aggregate == null ? null : ofNoRows(aggregate);
+        return aggregate == null ? null : aggregate.ofNoRows();
     }
 
     /** The function gives the constant that one of the source's outputs has, if it is known. */
@@ -211,12 +316,6 @@ public final class AlarmFit {
                         ? Objects.requireNonNullElse(
                                 known.apply(source.outputs().get(input.index())), part)
                         : null));
-    }
-
-    private static Expr ofNoRows(Aggregate aggregate) {
-        return aggregate.kind().isCount()
-                ? new Expr.LongLiteral(0, ColumnType.BIGINT)
-                : new Expr.NullLiteral(aggregate.type());
     }
 
     private Stream<AlarmRule.Trigger> triggers() {

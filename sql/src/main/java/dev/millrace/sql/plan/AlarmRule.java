@@ -11,12 +11,17 @@ import org.jspecify.annotations.Nullable;
  * first {@link #keyCount} columns are the key.
  */
 public sealed interface AlarmRule
-        permits AlarmRule.OnCondition, AlarmRule.OnSilence, AlarmRule.OnRaised, AlarmRule.OnRows {
+        permits AlarmRule.OnCondition, AlarmRule.OnSilence, AlarmRule.OnRaised, AlarmRule.OnRows, AlarmRule.OnResults {
     int keyCount();
 
     /** Null for a silence. */
     default @Nullable OnCondition conditions() {
         return this instanceof OnCondition own ? own : null;
+    }
+
+    /** The rule without what only {@link OnResults} adds. */
+    default AlarmRule plain() {
+        return this instanceof OnResults results ? results.conditions() : this;
     }
 
     /** The measurement time that the timers follow, or null for the time at which the reading is given. */
@@ -70,6 +75,39 @@ public sealed interface AlarmRule
         @Override
         public @Nullable Measured measured() {
             return null;
+        }
+    }
+
+    /**
+     * Conditions on windows of results, with what the engine cannot know of the layers under them. It is judged, and keeps its keys, as its
+     * conditions alone would. It needs level 10.
+     *
+     * @param emptyRow null unless the conditions are on each row, and a key that has none can meet one
+     * @param watchesFromStart it has no key, an empty window can raise it, and its windows close though no record ever comes
+     */
+    record OnResults(OnCondition conditions, @Nullable EmptyRow emptyRow, boolean watchesFromStart)
+            implements AlarmRule {
+        @Override
+        public int keyCount() {
+            return conditions.keyCount();
+        }
+
+        @Override
+        public @Nullable Measured measured() {
+            return null;
+        }
+    }
+
+    /**
+     * The reading of a key that has no row in a window of results, and which conditions it is a reading for.
+     *
+     * @param values of the columns after the key. They read nothing but the window's bounds
+     */
+    record EmptyRow(List<Expr> values, boolean mayRaise, boolean mayClear) {
+        public static @Nullable EmptyRow of(QueryPlan plan) {
+            return plan instanceof QueryPlan.Alarm alarm && alarm.rule() instanceof OnResults rule
+                    ? rule.emptyRow()
+                    : null;
         }
     }
 

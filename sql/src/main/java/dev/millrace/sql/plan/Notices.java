@@ -23,10 +23,8 @@ public final class Notices {
 
     public static @Nullable String about(Statement.CreateQuery query) {
         if (query.plan() instanceof QueryPlan.Alarm alarm) {
-            AlarmRule.OnCondition rule = alarm.rule() instanceof AlarmRule.OnRaised
-                    ? null
-                    : alarm.rule().conditions();
-            String misfit = rule == null ? null : new AlarmFit(alarm.source(), rule, query.traitsRead()).notice();
+            AlarmFit fit = AlarmFit.of(alarm, query.traitsRead());
+            String misfit = fit == null ? null : fit.notice();
             return misfit != null ? misfit : about(alarm);
         }
         RowTraits read = query.traitsRead();
@@ -41,13 +39,16 @@ public final class Notices {
         if (!(plan.source() instanceof QueryPlan.Windowed windows)) {
             return null;
         }
-        if (plan instanceof QueryPlan.Alarm alarm && alarm.rule() instanceof AlarmRule.OnCondition rule) {
+        if (plan instanceof QueryPlan.Alarm alarm && alarm.rule().plain() instanceof AlarmRule.OnCondition rule) {
             boolean low = wantsNone(
                     rule.raise().condition(),
                     true,
                     input -> isCount(windows.outputs().get(input.index()), windows));
             Watermark watermark = windows.timing().watermark();
-            return low && (rule.keyCount() > 0 || (watermark != null && watermark.followsData())) ? UNHEARD_KEYS : null;
+            boolean watchesFromStart = alarm.rule() instanceof AlarmRule.OnResults results
+                    ? results.watchesFromStart()
+                    : rule.keyCount() == 0 && (watermark == null || !watermark.followsData());
+            return low && !watchesFromStart ? UNHEARD_KEYS : null;
         }
         return wantsNone(windows.having(), true, input -> isCount(input, windows)) ? EMPTY_WINDOWS : null;
     }

@@ -156,7 +156,7 @@ public sealed interface QueryPlan
         /** Whether the other differs only in its conditions, holds and reported expressions, so that it can go on with these keys. */
         public boolean hasSameRowsAs(Alarm other) {
             return source.equals(other.source)
-                    && rule.getClass().equals(other.rule.getClass())
+                    && rule.plain().getClass().equals(other.rule.plain().getClass())
                     && rule.keyCount() == other.rule.keyCount()
                     && Objects.equals(rule.measured(), other.rule.measured())
                     && Objects.equals(AlarmRule.Roster.of(this), AlarmRule.Roster.of(other))

@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Why a key may have no row in a window of a query's results, or of a derived stream. A join and an alarm must know that. It is never stored,
+ * Why a key may have no row in a window of a query's results, or of a derived stream, and what its rows are made of. A join and an alarm must know that. It is never stored,
  * since it follows from the plans.
  *
  * @param skipsWindows a join has left out windows that no other covers
@@ -18,9 +18,14 @@ import org.jspecify.annotations.Nullable;
  * @param sparseColumns those that a LEFT JOIN leaves NULL in some windows, since its right side has none that end there
  */
 public record RowTraits(
-        Rhythm rhythm, Screen screen, boolean skipsWindows, boolean picksTimes, List<Integer> sparseColumns) {
+        Rhythm rhythm,
+        Screen screen,
+        boolean skipsWindows,
+        boolean picksTimes,
+        List<Integer> sparseColumns,
+        Lineage lineage) {
     private RowTraits(Rhythm rhythm, Screen screen) {
-        this(rhythm, screen, false, false, List.of());
+        this(rhythm, screen, false, false, List.of(), Lineage.UNKNOWN);
     }
 
     /** Of results that have every key's row in each of these windows. */
@@ -31,7 +36,7 @@ public record RowTraits(
     /** Of a query's results, given those of its stream if that is derived. */
     public static RowTraits of(QueryPlan plan, @Nullable RowTraits read) {
         if (read == null) {
-            return new RowTraits(Rhythm.of(plan, null), Screen.of(plan, null), false, picksTimes(plan), List.of());
+            return new RowTraits(Rhythm.of(plan, null), Screen.of(plan, null), false, picksTimes(plan), List.of(), Lineage.of(plan, null));
         }
         List<Integer> sparse = plan instanceof QueryPlan.Windowed windows
                 ? read.sparseOutputsOf(plan).stream()
@@ -47,7 +52,8 @@ public record RowTraits(
                 Screen.of(plan, read.screen),
                 false,
                 read.picksTimes || picksTimes(plan),
-                sparse);
+                sparse,
+                Lineage.of(plan, read.lineage));
     }
 
     private static boolean picksTimes(QueryPlan plan) {
@@ -95,6 +101,17 @@ public record RowTraits(
 
     /** Of a derived stream, given those of each of its inputs. */
     public static RowTraits of(Derivation derivation, List<RowTraits> inputs) {
+        RowTraits rows = withoutLineage(derivation, inputs);
+        return new RowTraits(
+                rows.rhythm,
+                rows.screen,
+                rows.skipsWindows,
+                rows.picksTimes,
+                rows.sparseColumns,
+                Lineage.of(derivation, inputs.stream().map(RowTraits::lineage).toList()));
+    }
+
+    private static RowTraits withoutLineage(Derivation derivation, List<RowTraits> inputs) {
         int first = Derivation.FIRST_BLOCK + 1;
         if (derivation.joins().isEmpty()) {
             Cadence grid = Cadence.ofUnion(
@@ -128,7 +145,8 @@ public record RowTraits(
                     isOuter ? joined.screen : joined.screen.and(next.screen),
                     joined.skipsWindows || joined.rhythm.losesTimeBeside(next.rhythm),
                     false,
-                    sparse);
+                    sparse,
+                    Lineage.UNKNOWN);
         }
         return joined;
     }
@@ -140,6 +158,7 @@ public record RowTraits(
                 screen.from(first),
                 false,
                 picksTimes,
-                sparseColumns.stream().map(column -> first + column).toList());
+                sparseColumns.stream().map(column -> first + column).toList(),
+                Lineage.UNKNOWN);
     }
 }

@@ -10,11 +10,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.IntSupplier;
+import java.util.stream.IntStream;
 
 /**
  * Finds whether any row could give some conditions the truth values that are wanted. Each value that they compare is taken for an unknown of
- * its own, and is tried as NULL, at each of its constants and between them. So only a no is sure.
+ * its own, and is tried as NULL, at each of its constants and between them, as far as its {@link Extent} allows. So only a no is sure.
  */
 final class Truth {
     /** In this order AND is the least of its operands, and OR the greatest. */
@@ -31,6 +33,27 @@ final class Truth {
 
         /** -1 for NULL. Otherwise the constants have the odd places, in order. */
         int place = -1;
+
+        /** The places that it can have. */
+        int[] places = {};
+
+        int tried;
+
+        void keepWithin(Extent extent) {
+            List<Expr> sorted = List.copyOf(constants);
+            places = IntStream.rangeClosed(-1, 2 * sorted.size())
+                    .filter(each -> extent.equals(Extent.ANY) || extent.overlaps(valuesAt(each, sorted)))
+                    .toArray();
+        }
+
+        private static Extent valuesAt(int place, List<Expr> sorted) {
+            if (place < 0 || place % 2 == 1) {
+                return place < 0 ? Extent.NULL : Extent.of(sorted.get(place / 2));
+            }
+            return Extent.between(
+                    place == 0 ? Extent.Cut.LEAST : new Extent.Cut(sorted.get(place / 2 - 1), 1),
+                    place / 2 == sorted.size() ? Extent.Cut.GREATEST : new Extent.Cut(sorted.get(place / 2), -1));
+        }
     }
 
     private final Map<Expr, Unknown> unknowns = new LinkedHashMap<>();
@@ -40,11 +63,24 @@ final class Truth {
 
     /** Whether one row might meet all of the first conditions, and none of the others. */
     static boolean isPossible(List<Expr> met, List<Expr> unmet) {
+        return isPossible(met, unmet, value -> Extent.ANY);
+    }
+
+    /** The same, of a row whose values have these extents. */
+    static boolean isPossible(List<Expr> met, List<Expr> unmet, Function<Expr, Extent> extents) {
         Truth truth = new Truth();
         List<IntSupplier> wanted =
                 met.stream().map(Constants::folded).map(truth::compile).toList();
         List<IntSupplier> unwanted =
                 unmet.stream().map(Constants::folded).map(truth::compile).toList();
+        for (Map.Entry<Expr, Unknown> entry : truth.unknowns.entrySet()) {
+            Unknown unknown = entry.getValue();
+            unknown.keepWithin(extents.apply(entry.getKey()));
+            if (unknown.places.length == 0) {
+                return false;
+            }
+            unknown.place = unknown.places[0];
+        }
         do {
             if (truth.steps > MOST_STEPS
                     || (wanted.stream().allMatch(value -> value.getAsInt() == TRUE)
@@ -58,10 +94,11 @@ final class Truth {
     private boolean tryNext() {
         steps++;
         for (Unknown unknown : unknowns.values()) {
-            if (unknown.place++ < 2 * unknown.constants.size()) {
+            unknown.tried = (unknown.tried + 1) % unknown.places.length;
+            unknown.place = unknown.places[unknown.tried];
+            if (unknown.tried > 0) {
                 return true;
             }
-            unknown.place = -1;
         }
         return false;
     }

@@ -25,7 +25,7 @@ final class UnstoredFlavours {
     private boolean isInDoubt(QueryPlan plan, int column) {
         if (plan instanceof QueryPlan.Alarm alarm && column >= alarm.rule().keyCount()) {
             int reported = column - alarm.rule().keyCount() - CHANGE_COLUMNS;
-            return alarm.rule() instanceof AlarmRule.OnCondition rule
+            return alarm.rule().plain() instanceof AlarmRule.OnCondition rule
                     && reported >= 0
                     && reported < rule.report().size()
                     && mayLackZone(rule.report().get(reported), this::isOutputInDoubt);

@@ -1,6 +1,8 @@
 package dev.millrace.sql.plan;
 
 import dev.millrace.records.ColumnType;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -17,6 +19,22 @@ public final class ValueParts {
                     .flatMap(ValueParts::readingsIn);
         }
         return Literals.isLiteral(value) ? Stream.empty() : Stream.of(value);
+    }
+
+    /** Every column of the row that it reads, for whatever purpose. */
+    static Stream<Expr.Input> columnsIn(Expr value) {
+        List<Expr.Input> found = new ArrayList<>();
+        addColumnsIn(value, found);
+        return found.stream();
+    }
+
+    private static void addColumnsIn(Expr value, List<Expr.Input> found) {
+        if (value instanceof Expr.Input column) {
+            found.add(column);
+        }
+        for (Expr operand : value instanceof Expr.Call call ? call.operands() : List.<Expr>of()) {
+            addColumnsIn(operand, found);
+        }
     }
 
     /** Those of each CASE in it, which is also what a FILTER becomes, each NULLIF, and what a MAX_BY goes by unless that is a time. */

@@ -105,24 +105,24 @@ final class AlarmPlanner {
 
     /** Gives the rule that suits the rows which the alarm reads, or refuses one that those could never satisfy. */
     QueryPlan.Alarm fitted(QueryPlan.Alarm plan) {
-        if (read == null || !(plan.rule() instanceof AlarmRule.OnCondition rule)) {
+        AlarmFit fit = AlarmFit.of(plan, read);
+        if (fit == null) {
             return plan;
         }
-        AlarmFit fit = new AlarmFit(plan.source(), rule, read);
-        refuse(fit.obstacleToClearing());
+        AlarmRule rule = plan.rule();
         if (letsRowsStand() && (onRows || fit.letsAggregatesStand())) {
-            return new QueryPlan.Alarm(plan.source(), new AlarmRule.OnRows(rule, stampColumn));
+            rule = new AlarmRule.OnRows((AlarmRule.OnCondition) rule, stampColumn);
         } else if (readsRecords() && onRows && fit.needsRowsToHold()) {
-            refuse("FOR over rows that come at any time needs level 9; run 'millrace upgrade finalize' first");
+            throw SqlErrors.bad(alarm.raise.start, "FOR over rows that come at any time needs level 9; run 'millrace upgrade finalize' first");
+        } else if (windowed && (read != null || series() != null) && budget.level() >= Cohorts.TENTH) {
+            rule = fit.ruleOnResults();
         }
-        refuse(fit.obstacleOnWindows());
-        return plan;
-    }
-
-    private void refuse(@Nullable String obstacle) {
+        QueryPlan.Alarm fitted = new QueryPlan.Alarm(plan.source(), rule);
+        String obstacle = AlarmFit.obstacleTo(fitted, read);
         if (obstacle != null) {
             throw SqlErrors.bad(alarm.raise.start, obstacle);
         }
+        return fitted;
     }
 
     private boolean readsRecords() {

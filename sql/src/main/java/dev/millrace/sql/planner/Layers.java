@@ -157,7 +157,7 @@ final class Layers {
         }
         Origin written = originOf(alarm.source(), alarm.alias, alarm.join());
         boolean needsRecords =
-                MergedSubquery.judgesRows(alarm) && (hasOwnTime(written) || MergedSubquery.hasTimers(alarm));
+                MergedSubquery.judgesRows(alarm) && (hasOwnTime(written) || MergedSubquery.hasTimers(alarm) || restsOnTables(written));
         Origin origin =
                 needsRecords || wantsMeasuredTime(alarm.source(), written) ? written.mergedIfPossible() : written;
         if (Window.sessionGapMs(alarm.source().window()) != null) {
@@ -233,6 +233,12 @@ final class Layers {
         return source.window() != null
                 && hasOwnTime(origin)
                 && !Tokens.name(source.window().time).key().equals(StreamColumns.ACCEPTED_AT);
+    }
+
+    /** An alarm follows only the tables that it joins itself. */
+    private boolean restsOnTables(Origin origin) {
+        RowTraits read = origin.traits();
+        return level >= Cohorts.TENTH && read != null && read.lineage().restsOnTables();
     }
 
     private static boolean hasOwnTime(Origin origin) {

@@ -22,6 +22,7 @@ import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
 import dev.millrace.sql.Statement;
 import dev.millrace.sql.plan.Derivation;
+import dev.millrace.sql.plan.AlarmRule;
 import dev.millrace.sql.plan.NotedPlan;
 import dev.millrace.sql.plan.ResultSchema;
 import java.util.ArrayList;
@@ -317,7 +318,9 @@ final class QueryDrafts {
     /** The new definition starts as an understudy, in place of any other. See {@link Succession} for the rest. */
     private QueryInfo replace(Standing existing, Definition.OfQuery create, Definition.@Nullable OfBackfill past) {
         StreamInfo stream = streamOfReplacement(existing.life().definition().registration(), create);
-        if (isSame(existing.newestDefinition(), create, stream) && !isStopped(existing.newestDefinition())) {
+        if (isSame(existing.newestDefinition(), create, stream)
+                && !isStopped(existing.newestDefinition())
+                && !changesEmptyRow(existing.life().definition().registration(), create)) {
             return existing.newestDefinition().definition();
         }
         Replacement replacement = new Replacement(existing.life().definition(), create, stream);
@@ -395,6 +398,17 @@ final class QueryDrafts {
 
     private boolean isStopped(Written<QueryInfo> query) {
         return catalog.stop(query.definition().id()) != null;
+    }
+
+    /** An alarm's text can judge a key with no row otherwise once a query under it has been replaced. */
+    private boolean changesEmptyRow(RegisteredQuery running, Definition.OfQuery create) {
+        AlarmRule.EmptyRow planned = running.isAlarm()
+                ? AlarmRule.EmptyRow.of(
+                        catalog.replacedRules().asOf(running, Long.MAX_VALUE).wholePlan())
+                : null;
+        return planned != null
+                && !planned.equals(AlarmRule.EmptyRow.of(
+                        running.withPlan(create.encodedPlan()).wholePlan()));
     }
 
     /** The same text can mean more once the stream has another column, and a {@code *} once a table has. */
