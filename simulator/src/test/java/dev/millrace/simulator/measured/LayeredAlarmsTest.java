@@ -72,10 +72,12 @@ final class LayeredAlarmsTest {
         static Rule draw(Random random) {
             String raise = test("x", random) + (random.nextInt(3) > 0 ? "" : pick(random, " AND ", " OR ") + test("y", random));
             String clear = random.nextInt(3) > 0 ? "" : " CLEAR WHEN " + test("x", random) + hold(random);
+            String x = AGGREGATES.get(random.nextInt(AGGREGATES.size()));
+            List<String> others = AGGREGATES.stream().filter(other -> !other.equals(x)).toList();
             return new Rule(
                     pick(random, "TUMBLE(s, ts, INTERVAL '1' SECOND)", "HOP(s, ts, INTERVAL '1' SECOND, INTERVAL '2' SECOND)"),
-                    AGGREGATES.get(random.nextInt(AGGREGATES.size())),
-                    AGGREGATES.get(random.nextInt(AGGREGATES.size())),
+                    x,
+                    others.get(random.nextInt(others.size())),
                     "RAISE WHEN " + raise + hold(random) + clear + " REPORT x AS r");
         }
 

@@ -10,7 +10,7 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
-/** Works out the {@link Extent} of expressions over a row, from those of its columns and the tests that it has passed. Rounding is ignored. */
+/** Works out the {@link Extent} of expressions over a row, from those of its columns and the tests that it has passed. Rounding and overflow are ignored. */
 final class Extents {
     static final Extents UNKNOWN = new Extents(column -> Extent.ANY);
 
@@ -158,19 +158,22 @@ final class Extents {
         List<Expr> operands = call.operands();
         Extent first = of(operands.get(0));
         Expr second = operands.get(operands.size() - 1);
+        Extent other = operands.size() > 1 ? of(second) : first;
         ColumnType type = call.type();
-        return switch (call.operator()) {
-            case CAST -> second.type() != ColumnType.DOUBLE ? first.withNull(true) : sum(first, ROUNDING, type);
+        Extent values = switch (call.operator()) {
+            case CAST -> second.type() != ColumnType.DOUBLE ? first : sum(first, ROUNDING, type);
             case NEGATE -> negated(first, type);
-            case ABS -> first.or(negated(first, type)).and(Extent.atLeast(0)).withNull(true);
-            case ADD -> sum(first, of(second), type);
-            case SUBTRACT -> sum(first, negated(of(second), type), type);
-            case MULTIPLY, DIVIDE -> product(call, first, of(second));
+            case ABS -> first.or(negated(first, type)).and(Extent.atLeast(0));
+            case ADD -> sum(first, other, type);
+            case SUBTRACT -> sum(first, negated(other, type), type);
+            case MULTIPLY, DIVIDE -> product(call, first, other);
             default ->
                 operands.size() == 1 || (second instanceof Expr.LongLiteral digits && digits.value() >= 0)
                         ? sum(first, ROUNDING, type)
                         : Extent.ANY;
         };
+        boolean mayFail = call.operator() == Operator.DIVIDE && other.overlaps(Extent.of(ZERO));
+        return values.withNull(first.mayBeNull() || other.mayBeNull() || mayFail);
     }
 
     private static Extent sum(Extent one, Extent other, ColumnType type) {
@@ -203,8 +206,7 @@ final class Extents {
         boolean isPositive = sign > 0 && call.type() == ColumnType.DOUBLE;
         return sign < 0
                 ? Extent.ANY
-                : Extent.between(new Cut(ZERO, isPositive ? 1 : 0), Cut.GREATEST)
-                        .withNull(true);
+                : Extent.between(new Cut(ZERO, isPositive ? 1 : 0), Cut.GREATEST);
     }
 
     private static boolean isFactor(Expr value) {
