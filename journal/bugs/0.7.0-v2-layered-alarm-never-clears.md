@@ -1,11 +1,13 @@
-# V2: an alarm on a query's count, or on a filtered aggregate, never clears (open, XV2)
+# V2: an alarm on a query's count, or on a filtered aggregate, never cleared
 
 **Found by** models using the product for a week's work, and testing marks.
 
-**How it shows.** `n >= 3 CLEAR WHEN n = 0` over a grouped query raises once, and misses every later burst. So does `MIN(v) FILTER (WHERE v < 207) < 207`. An alarm with no `PER` over a query or `INCREASE` never raises for a stream that was already dead.
+**How it showed.** `n >= 3 CLEAR WHEN n = 0` over a grouped query raised once, and missed every later burst. So did `MIN(v) FILTER (WHERE v < 207) < 207`. An alarm with no `PER` over a query or `INCREASE` never raised for a stream that was already dead.
 
-**Cause, as read.** A query gives no row for a key with no records, and a filtered aggregate is NULL in a healthy window. Neither clears. `AlarmFit.isKeptFromClearing` looks only at `WHERE` and `HAVING`.
+**Cause.** A query gives no row for a key with no records, and an alarm with no aggregates judged only rows. A filtered aggregate is NULL in a healthy window, and the check for "could never clear" knew only `WHERE` and `HAVING`.
+A derived stream's watermark counts as following the data, whatever the streams under it do.
 
-**Design.** Work out each aggregate's range, also through a query's columns, and refuse an alarm whose clear cannot be true in it. Nothing has been tried.
+**Fix.** The planner follows each column through the layers, as [the design](../layered-alarms.md) tells. A key with no row is judged as an empty window, an alarm that no value could clear is refused, and one with no key watches from
+its start if the streams at the bottom follow the clock.
 
-**Tests.** Two marked cases of `AlarmFormsTest`. The dead stream has none.
+**Tests.** `LayeredAlarmsTest`, `AlarmFormsTest` and `MeaningSqlTest`.

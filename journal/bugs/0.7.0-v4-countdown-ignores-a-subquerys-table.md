@@ -1,11 +1,11 @@
-# V4: a countdown ignores a table that is joined in its subquery (open, XV4)
+# V4: a countdown ignored a table that was joined in its subquery
 
 **Found by** a model using the product for a week's work.
 
-**How it shows.** A limit is lifted in mid-countdown, and the key raises against the old one. With the join outside the subquery it does not.
+**How it showed.** A limit was lifted in mid-countdown, and the key raised against the old one. A raised key that the table took out never cleared. With the join outside the subquery, neither happened.
 
-**Cause, as read.** The subquery's rows carry the limit as a plain value, so the countdown has no table to read again.
+**Cause.** The subquery's rows carry the limit as a plain value, so the alarm has no table to read again.
 
-**Design.** Move the join out where that means the same, and otherwise refuse the alarm and name that form. Nothing has been tried.
+**Fix.** A subquery that only filters is merged, so the join is the alarm's own. Any other such alarm is refused, with the form that works. [The design](../layered-alarms.md#tables) says why the join is not moved.
 
-**Test.** A marked case of `AlarmFormsTest`.
+**Tests.** `LayeredAlarmsTest.oneWhoseTableIsJoinedUnderItDoesSoToo`, `AlarmFormsTest` and `MeaningSqlTest`.
