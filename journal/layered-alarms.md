@@ -25,7 +25,8 @@ for a repeat in that case. The alarm's new rule begins at once, while the old qu
 `Extents` gives each value a few spans, through `FILTER`, `CASE`, `NULLIF`, `COALESCE`, the aggregates and plain arithmetic, and `Truth` tries only the places within them. One span was not enough for `<> 0` or `NOT BETWEEN`.
 Any other function may give anything, so only a refusal is sure. A filter on one column with a test of another, as in `MAX(kw) FILTER (WHERE v < 207) > 0`, can clear in principle, and is accepted.
 
-An alarm over results that could never raise is refused too. On a stream it is not, since no edit elsewhere can bring that about.
+An alarm over results is refused too if only a count of 0 or the like could raise it, and no such row can come. The first build refused every one that could never raise. But `v < 3` over `HAVING v > 6` does what the same rule does on a window,
+so that is taken as before.
 
 ## Tables
 

@@ -76,7 +76,7 @@ class WindowAlarmTest {
             CASE WHEN MIN(v) < 10 THEN 1 WHEN MAX(v) > 30 THEN 2 ELSE 0 END > 0 => true => true
             CASE WHEN MIN(v) < 10 THEN -1 WHEN MAX(v) > 30 THEN 1 ELSE 0 END <> 0 => true => true
             CASE WHEN MIN(v) < 10 THEN 'sag' WHEN MAX(v) > 30 THEN 'swell' ELSE 'ok' END <> 'ok' => true => true
-            CASE WHEN MIN(v) < 10 THEN 'sag' WHEN MAX(v) > 30 THEN 'swell' END IN ('sag', 'swell') => true => true
+            CASE WHEN MIN(v) < 10 THEN 'sag' WHEN MAX(v) > 30 THEN 'swell' END IN ('sag', 'swell') CLEAR WHEN FALSE => true => true
             CASE WHEN MIN(v) < 10 THEN 'sag' WHEN MAX(v) > 30 THEN 'swell' END = 'swell' => false => false
             CASE WHEN MAX(v) > 50 THEN TRUE WHEN MIN(v) < 30 THEN TRUE ELSE FALSE END => true => true
             CASE WHEN MIN(v) < 5 THEN 3 WHEN MIN(v) < 30 OR MAX(v) > 50 THEN 2 ELSE 0 END >= 2 => true => true

@@ -144,7 +144,8 @@ final class MeaningSqlTest {
             ALARM x ON counts PER k RAISE WHEN SUM(n) > 0 | refused | could never clear
             ALARM x ON counts PER k RAISE WHEN COALESCE(SUM(n), 0) > 0 | accepted |
             ALARM x ON hot PER k RAISE WHEN n = 0 | refused | could never raise
-            ALARM x ON hot PER k RAISE WHEN v < 400 | refused | could never raise
+            ALARM x ON counts PER k RAISE WHEN SUM(n) = 0 | refused | could never raise
+            ALARM x ON s PER k RAISE WHEN CASE WHEN v < 207 THEN 1 END = 1 | refused | could never clear
             ALARM x ON hour LEFT JOIN counts USING (window_end, k) PER k RAISE WHEN n = 0 | refused | could never raise
             ALARM x ON hour LEFT JOIN counts USING (window_end, k) PER k RAISE WHEN COALESCE(n, 0) = 0 | accepted |
             ALARM x ON counts JOIN hour USING (window_end, k) PER k RAISE WHEN n >= 3 | refused | a side of a join

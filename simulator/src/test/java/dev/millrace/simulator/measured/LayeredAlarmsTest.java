@@ -140,7 +140,7 @@ final class LayeredAlarmsTest {
     void oneWhoseTableIsJoinedUnderItDoesSoToo(int seed) {
         Random random = new Random(seed * 104_729L);
         String join = "JOIN meters USING (k)";
-        for (int number = 0; number < RULES; number++) {
+        for (int number = 0; number < 2 * RULES; number++) {
             Rule rule = Rule.draw(random);
             String plain = create(rule.window + " " + join + " PER k WHERE live " + rule.onWindow());
             String joined = "(" + rule.query(join + " WHERE live", true) + ") ";

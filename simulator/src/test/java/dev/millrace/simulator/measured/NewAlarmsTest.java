@@ -87,7 +87,7 @@ final class NewAlarmsTest {
             strings = {
                 "trips RAISE WHEN SUM(n) / COUNT(*) < 100",
                 "(SELECT k, SUM(v) FILTER (WHERE v < 0) AS total FROM HOP(s, ts" + HOUR
-                        + " GROUP BY window_end, k) PER k RAISE WHEN COALESCE(total, 0) < 5",
+                        + " GROUP BY window_end, k) PER k RAISE WHEN COALESCE(total, 0) < 5 CLEAR WHEN FALSE",
                 "trips PER k RAISE WHEN n < 100",
                 "trips PER k RAISE WHEN top < 9000",
                 "(SELECT k, n - LAG(n) OVER (PARTITION BY k ORDER BY window_end) AS step FROM trips) PER k RAISE WHEN step > 0",

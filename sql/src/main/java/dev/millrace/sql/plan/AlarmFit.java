@@ -1,5 +1,6 @@
 package dev.millrace.sql.plan;
 
+import dev.millrace.records.ColumnType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -201,9 +202,7 @@ public final class AlarmFit {
         } else if (screen.testsResults() && !mayClear(passed(), List.of())) {
             return "this alarm could never clear, since a HAVING or WHERE under it leaves out every row that would clear a key; "
                     + WITHOUT_THE_TEST;
-        } else if (read == null
-                && (source instanceof QueryPlan.Alert
-                        || mayClearWithin(List.of(), Lineage.of(source, null, Literals.TRUE)))) {
+        } else if (read == null && mayClearWithin(List.of(), Lineage.of(source, null, Literals.TRUE))) {
             return null;
         }
         return "this alarm could never clear, since no value that reaches it would clear a key: a WHERE, a FILTER or a CASE leaves those out,"
@@ -211,15 +210,24 @@ public final class AlarmFit {
                 + " COALESCE";
     }
 
+    /** For one that waits for a value which only a window with no records has, where such a window gives no reading. */
     private @Nullable String obstacleToRaising() {
         List<Expr> raise = List.of(rule.raise().condition());
         return read != null
                         && !emptyMayMeet(rule.raise())
-                        && !Truth.isPossible(with(passed(), raise.get(0)), List.of(), reading.extents()::of)
-                        && Truth.isPossible(raise, List.of())
-                ? "this alarm could never raise, since no row that reaches it would meet its condition; put it on the window or on a query"
-                        + " that leaves no row out, or write RAISE WHEN COUNT(*) = 0 to raise a key that has no row"
+                        && !Truth.isPossible(raise, List.of(), reading.extents()::of)
+                        && Truth.isPossible(raise, List.of(), new Extents(this::extentWithEmptyWindows)::of)
+                ? "this alarm could never raise, since a key with no records has no row here to meet its condition; put it on the window, or"
+                        + " write RAISE WHEN COUNT(*) = 0 to raise a key that has no row"
                 : null;
+    }
+
+    /** A count may have come through a LEFT JOIN or a sum, which keep no empty value of it. */
+    private Extent extentWithEmptyWindows(int column) {
+        Extent inRows = reading.at(column).extentOrEmpty();
+        return source.outputs().get(column).type() == ColumnType.BIGINT
+                ? inRows.or(Extent.of(new Expr.LongLiteral(0, ColumnType.BIGINT)))
+                : inRows;
     }
 
     /** For an alarm that is accepted, since it may be meant so. */

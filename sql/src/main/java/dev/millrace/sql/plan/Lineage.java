@@ -35,6 +35,12 @@ public record Lineage(List<Column> columns, int causes, List<Expr> demands, bool
             return new Column(extent.or(other.extent), whenEmpty.or(other.whenEmpty), isJoined || other.isJoined);
         }
 
+        /** With its value in an empty window, if that is known. */
+        Extent extentOrEmpty() {
+            Expr value = whenEmpty.value();
+            return value != null && Literals.isLiteral(value) ? extent.or(Extent.of(value)) : extent;
+        }
+
         Column foreign(boolean staysJoined) {
             return new Column(extent.withNull(true), EmptyValue.FOREIGN, isJoined && staysJoined);
         }

@@ -62,7 +62,7 @@ final class MissingRow {
         Extents extents = new Extents(column -> {
             Lineage.Column known = reading.at(column);
             Expr value = known.whenEmpty().value();
-            return value != null && Literals.isLiteral(value) ? known.extent().or(Extent.of(value)) : Extent.ANY;
+            return value != null && Literals.isLiteral(value) ? known.extentOrEmpty() : Extent.ANY;
         });
         return !real.equals(judged)
                 && (Truth.isPossible(List.of(real), List.of(judged), extents::of)
