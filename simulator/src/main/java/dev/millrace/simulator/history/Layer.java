@@ -43,7 +43,7 @@ public record Layer(
         SESSION,
         /** Gives each k and parity of n once in each window. */
         DISTINCT,
-        /** It raises each k that has a row with an odd n. */
+        /** It raises each k that has a row with an odd n. Its test reads ids too, so a key with no row is no reading. */
         ALARM;
 
         public static final List<Kind> READABLE = List.of(FILTER, ROLLUP, UNION, JOIN, LEFT_JOIN);
@@ -57,7 +57,7 @@ public record Layer(
 
     public String create() {
         return kind == Kind.ALARM
-                ? "CREATE ALARM %s ON %s PER k RAISE WHEN n %% 2 = 1 REPORT ids".formatted(name, from(0))
+                ? "CREATE ALARM %s ON %s PER k RAISE WHEN (n + 0 * ids) %% 2 = 1 REPORT ids".formatted(name, from(0))
                 : "CREATE QUERY " + name + " AS " + select();
     }
 
