@@ -82,7 +82,7 @@ class WindowAlarmTest {
             CASE WHEN MIN(v) < 5 THEN 3 WHEN MIN(v) < 30 OR MAX(v) > 50 THEN 2 ELSE 0 END >= 2 => true => true
             CASE WHEN MIN(v) < 5 THEN 3 WHEN MIN(v) BETWEEN 5 AND 30 THEN 2 ELSE 0 END >= 2 => true => true
             CASE WHEN MIN(v) < 5 THEN 3 WHEN MIN(v) BETWEEN 6 AND 30 THEN 2 ELSE 0 END >= 2 => false => false
-            CASE WHEN SUM(v) > 200 THEN 3 WHEN SUM(v) BETWEEN 50 AND 200 THEN 2 END >= 2 => true => false
+            CASE WHEN SUM(v) > 200 THEN 3 WHEN SUM(v) BETWEEN 50 AND 200 THEN 2 END >= 2 CLEAR WHEN FALSE => true => false
             CASE WHEN MIN(v) < 30 THEN 1 ELSE 0 END + CASE WHEN MAX(v) > 50 THEN 1 ELSE 0 END >= 1 => true => true
             CASE WHEN COUNT(*) > 9 THEN MAX(v) ELSE AVG(v) END > 25 => true => true
             GREATEST(ABS(MAX(v) - 45), ABS(MIN(v) - 45)) > 23 => true => true

@@ -519,7 +519,7 @@ class LostEndTest {
                 "QUERY newer AS SELECT COUNT(*) FROM SESSION(m, ts, INTERVAL '100 ms') GROUP BY window_end",
                 "QUERY newer AS SELECT COUNT(*) FROM SESSION(m, ts, INTERVAL '100 ms') WHERE ts IS NULL GROUP BY window_end",
                 "QUERY newer AS SELECT COUNT(*) FROM TUMBLE(m, ts, INTERVAL '1 s') WHERE ts IS NULL GROUP BY window_end",
-                "QUERY n AS SELECT COUNT(*) AS n FROM TUMBLE(m, ts, INTERVAL '1 s') GROUP BY window_end; CREATE ALARM newer ON n RAISE WHEN n > 0"
+                "QUERY n AS SELECT COUNT(*) AS n FROM TUMBLE(m, ts, INTERVAL '1 s') GROUP BY window_end; CREATE ALARM newer ON n RAISE WHEN n > 0 CLEAR WHEN FALSE"
             })
     void aQueryThatBeginsInTheHoldAfterALossTellsEverySubscriberAlike(String definition) {
         scene.sql(0, "CREATE STREAM m (ts TIMESTAMP, WATERMARK FOR ts AS accepted_at - INTERVAL '2' SECOND)");

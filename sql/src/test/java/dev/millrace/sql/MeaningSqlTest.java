@@ -152,6 +152,8 @@ final class MeaningSqlTest {
             ALARM x ON counts JOIN hour USING (window_end, k) PER k RAISE WHEN COALESCE(MAX(n), 0) >= 3 | accepted |
             ALARM x ON counts JOIN hour USING (window_end, k) PER k RAISE WHEN h / n > 3 | accepted |
             ALARM x ON counts a JOIN counts b USING (window_end, k) PER k RAISE WHEN a.n >= 3 AND b.n >= 3 REPORT a.n | accepted |
+            ALARM x ON (SELECT k, INCREASE(v) AS u FROM TUMBLE(s, ts, INTERVAL '1' HOUR) GROUP BY window_end, k) JOIN hour USING (window_end, k) PER k RAISE WHEN u > 3 | accepted |
+            ALARM x ON (SELECT k, TIME_WEIGHTED_AVG(v) AS u FROM TUMBLE(s, ts, INTERVAL '1' HOUR) GROUP BY window_end, k) JOIN hour USING (window_end, k) PER k RAISE WHEN u < 3 | accepted |
             ALARM x ON counts RAISE WHEN n > k | refused | not in PER
             ALARM x ON counts PER k RAISE WHEN n > k | accepted |
             ALARM x ON (SELECT k, COUNT(*) / k AS share FROM TUMBLE(s, ts, INTERVAL '1' HOUR) GROUP BY window_end, k) PER k RAISE WHEN share > 2 | refused | say what no row means

@@ -287,7 +287,7 @@ final class SourceLossesTest {
         String input = " QUERY q" + brief + "AS SELECT kw FROM ";
         Desk desk = new Desk(
                 "CREATE STREAM s (ts TIMESTAMP, kw BIGINT); CREATE TABLE t (kw BIGINT PRIMARY KEY, v INT); CREATE"
-                        + input + before + "; CREATE ALARM high" + brief + "ON q PER kw RAISE WHEN kw > 5");
+                        + input + before + "; CREATE ALARM high" + brief + "ON q RAISE WHEN kw > 5");
         desk.world.runFor(3_000);
         report(desk, source, desk.now());
         replace(desk, input + after);

@@ -56,7 +56,7 @@ final class Constants {
             return realOf(call, function.valueAt(x.value()));
         }
         return switch (call.operator()) {
-            case AND, OR -> call;
+            case AND, OR -> connected(call);
             case CASE -> choiceOf(call);
             case IS_NULL -> Literals.isLiteral(operands.get(0)) ? truthOf(isNull(operands.get(0))) : call;
             case COALESCE ->
@@ -74,6 +74,16 @@ final class Constants {
                         ? nullOf(call)
                         : areNumbers(operands) ? ofNumbers(call) : call;
         };
+    }
+
+    private static Expr connected(Expr.Call call) {
+        Expr deciding = truthOf(call.operator() == Operator.OR);
+        if (call.operands().contains(deciding)) {
+            return deciding;
+        } else if (!call.operands().stream().allMatch(Literals::isLiteral)) {
+            return call;
+        }
+        return call.operands().stream().anyMatch(Constants::isNull) ? nullOf(call) : truthOf(call.operator() == Operator.AND);
     }
 
     private static Expr extremeOf(Expr.Call call, Scalar function) {
@@ -121,13 +131,16 @@ final class Constants {
                         call,
                         StrictMath.pow(
                                 numberIn(first).doubleValue(), numberIn(last).doubleValue()));
+            case NOT -> truthOf(first.equals(Literals.FALSE));
             case SQRT -> realOf(call, Math.sqrt(numberIn(first).doubleValue()));
             case ABS -> numberIn(first).signum() >= 0 ? first : call;
             case ROUND, FLOOR, CEIL, NEGATE -> numberIn(first).signum() == 0 ? first : call;
             case CAST ->
                 call.type() == ColumnType.DOUBLE
                         ? new Expr.DoubleLiteral(numberIn(first).doubleValue())
-                        : call;
+                        : call.type() == ColumnType.BIGINT && first instanceof Expr.LongLiteral whole
+                                ? new Expr.LongLiteral(whole.value(), ColumnType.BIGINT)
+                                : call;
             default -> call.operator().isComparison() ? truthOf(call.operator().holdsFor(order(first, last))) : call;
         };
     }
