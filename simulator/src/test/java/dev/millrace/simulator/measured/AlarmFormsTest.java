@@ -87,7 +87,8 @@ final class AlarmFormsTest {
                 "TUMBLE(sums, window_end, INTERVAL '2' SECOND) RAISE WHEN COUNT(*) = 0"
             })
     void oneWithNoKeyRaisesForAStreamThatWasDeadAtItsCreation(String alarm) {
-        desk.sql("CREATE QUERY sums AS SELECT m, SUM(v) AS v FROM TUMBLE(s, ts, INTERVAL '1' SECOND) GROUP BY window_end, m");
+        desk.sql(
+                "CREATE QUERY sums AS SELECT m, SUM(v) AS v FROM TUMBLE(s, ts, INTERVAL '1' SECOND) GROUP BY window_end, m");
         send(0, 7, 9);
         desk.world.runFor(10_000);
         desk.sql("CREATE ALARM a ON " + alarm);
@@ -97,7 +98,8 @@ final class AlarmFormsTest {
 
     @Test
     void oneOnAQuerysCountClearsAfterARestart() {
-        desk.sql(COUNTS.formatted("") + "; CREATE ALARM a ON counts PER m RAISE WHEN n >= 1 CLEAR WHEN n = 0 FOR 1 MINUTE");
+        desk.sql(COUNTS.formatted("")
+                + "; CREATE ALARM a ON counts PER m RAISE WHEN n >= 1 CLEAR WHEN n = 0 FOR 1 MINUTE");
         desk.world.runFor(2000);
         send(0, 7, 1);
         desk.restartFromCheckpoints();
@@ -126,10 +128,18 @@ final class AlarmFormsTest {
     @Test
     void nothingNewIsStoredBeforeTheUpgradeIsFinalized() {
         Desk older = new Desk(Shape.ofNodes(1), "CREATE STREAM s (m INT, v INT);" + COUNTS.formatted(""), false);
-        assertThatThrownBy(() -> older.sql("CREATE ALARM a ON counts PER m RAISE WHEN n > 0")).hasMessageContaining("could never clear");
+        assertThatThrownBy(() -> older.sql("CREATE ALARM a ON counts PER m RAISE WHEN n > 0"))
+                .hasMessageContaining("could never clear");
         older.sql("CREATE ALARM a ON counts PER m RAISE WHEN n > 2");
-        assertThat(older.view(0).catalog().lives(Name.unquoted("a")).get(0).registration().wholePlan())
-                .isInstanceOfSatisfying(QueryPlan.Alarm.class, plan -> assertThat(plan.rule()).isInstanceOf(AlarmRule.OnCondition.class));
+        assertThat(older.view(0)
+                        .catalog()
+                        .lives(Name.unquoted("a"))
+                        .get(0)
+                        .registration()
+                        .wholePlan())
+                .isInstanceOfSatisfying(
+                        QueryPlan.Alarm.class,
+                        plan -> assertThat(plan.rule()).isInstanceOf(AlarmRule.OnCondition.class));
     }
 
     @Test

@@ -70,12 +70,17 @@ final class LayeredAlarmsTest {
     /** It has {@code x} and {@code y} for its two aggregates. */
     private record Rule(String window, String x, String y, String conditions) {
         static Rule draw(Random random) {
-            String raise = test("x", random) + (random.nextInt(3) > 0 ? "" : pick(random, " AND ", " OR ") + test("y", random));
+            String raise = test("x", random)
+                    + (random.nextInt(3) > 0 ? "" : pick(random, " AND ", " OR ") + test("y", random));
             String clear = random.nextInt(3) > 0 ? "" : " CLEAR WHEN " + test("x", random) + hold(random);
             String x = AGGREGATES.get(random.nextInt(AGGREGATES.size()));
-            List<String> others = AGGREGATES.stream().filter(other -> !other.equals(x)).toList();
+            List<String> others =
+                    AGGREGATES.stream().filter(other -> !other.equals(x)).toList();
             return new Rule(
-                    pick(random, "TUMBLE(s, ts, INTERVAL '1' SECOND)", "HOP(s, ts, INTERVAL '1' SECOND, INTERVAL '2' SECOND)"),
+                    pick(
+                            random,
+                            "TUMBLE(s, ts, INTERVAL '1' SECOND)",
+                            "HOP(s, ts, INTERVAL '1' SECOND, INTERVAL '2' SECOND)"),
                     x,
                     others.get(random.nextInt(others.size())),
                     "RAISE WHEN " + raise + hold(random) + clear + " REPORT x AS r");
@@ -132,7 +137,8 @@ final class LayeredAlarmsTest {
         }
         feed(random, false);
         assertAllAgree(RULES * 3);
-        neverRaise.forEach(name -> assertThat(changesOf(name)).as(texts.get(name)).isEmpty());
+        neverRaise.forEach(
+                name -> assertThat(changesOf(name)).as(texts.get(name)).isEmpty());
     }
 
     @ParameterizedTest
@@ -175,8 +181,14 @@ final class LayeredAlarmsTest {
         Map<String, Boolean> areTaken = new LinkedHashMap<>();
         for (int number = 0; number < 3 * RULES; number++) {
             String filter = pick(random, "v < 3", "v > 6", "v NOT BETWEEN 3 AND 6", "v IN (1, 8)", "v <> 0");
-            String value = pick(random, "MIN(v) FILTER (WHERE @)", "MAX(CASE WHEN @ THEN v END)", "SUM(CASE WHEN @ THEN 2 END)",
-                            "COUNT(*) FILTER (WHERE @)", "COALESCE(MAX(v) FILTER (WHERE @), 5)", "AVG(v) FILTER (WHERE @) * -2 + 9")
+            String value = pick(
+                            random,
+                            "MIN(v) FILTER (WHERE @)",
+                            "MAX(CASE WHEN @ THEN v END)",
+                            "SUM(CASE WHEN @ THEN 2 END)",
+                            "COUNT(*) FILTER (WHERE @)",
+                            "COALESCE(MAX(v) FILTER (WHERE @), 5)",
+                            "AVG(v) FILTER (WHERE @) * -2 + 9")
                     .replace("@", filter);
             String raise = value + pick(random, " < 3", " > 6", " >= 1", " <> 0", " NOT BETWEEN 3 AND 6");
             String alarm = "TUMBLE(s, ts, INTERVAL '1' SECOND) PER k RAISE WHEN " + raise;
@@ -188,7 +200,14 @@ final class LayeredAlarmsTest {
         for (int first = -2; first < 12; first++) {
             for (int second = first; second < 12; second++) {
                 desk.world.runFor(1100 - desk.now() % 1000);
-                desk.send(null, row(0, 0, first).repeat(3) + row(1, 0, second) + row(0, 1, first) + row(1, 1, second).repeat(3) + row(0, 2, first) + row(1, 2, second));
+                desk.send(
+                        null,
+                        row(0, 0, first).repeat(3)
+                                + row(1, 0, second)
+                                + row(0, 1, first)
+                                + row(1, 1, second).repeat(3)
+                                + row(0, 2, first)
+                                + row(1, 2, second));
             }
         }
         desk.world.runFor(4000);
@@ -246,11 +265,12 @@ final class LayeredAlarmsTest {
             }
             if (changesTable && second % 5 == 4) {
                 desk.world.runFor(400);
-                desk.sql(second == 19
-                        ? "UPDATE meters SET live = FALSE WHERE k = 0"
-                        : second == 29
-                                ? "DELETE FROM meters WHERE k = 1"
-                                : "UPDATE meters SET hi = " + random.nextInt(10) + " WHERE k IN (0, 1, 2, 3)");
+                desk.sql(
+                        second == 19
+                                ? "UPDATE meters SET live = FALSE WHERE k = 0"
+                                : second == 29
+                                        ? "DELETE FROM meters WHERE k = 1"
+                                        : "UPDATE meters SET hi = " + random.nextInt(10) + " WHERE k IN (0, 1, 2, 3)");
             }
         }
         desk.world.runFor(10_000);
@@ -274,10 +294,13 @@ final class LayeredAlarmsTest {
             }
             compared += right.isEmpty() ? 0 : 1;
             if (!given.equals(right)) {
-                faults.add(texts.get(name) + " gives " + given + " for " + right + " of " + texts.get(forms.getValue()));
+                faults.add(
+                        texts.get(name) + " gives " + given + " for " + right + " of " + texts.get(forms.getValue()));
             }
         }
-        assertThat(faults.stream().limit(2)).as("%d forms differ", faults.size()).isEmpty();
+        assertThat(faults.stream().limit(2))
+                .as("%d forms differ", faults.size())
+                .isEmpty();
         assertThat(compared).isGreaterThan(leastCompared);
     }
 
@@ -286,7 +309,8 @@ final class LayeredAlarmsTest {
         List<String> kept = new ArrayList<>(changes);
         kept.removeIf(change -> change.matches("[01] .*"));
         for (String key : List.of("0 ", "1 ")) {
-            long count = changes.stream().filter(change -> change.startsWith(key)).count();
+            long count =
+                    changes.stream().filter(change -> change.startsWith(key)).count();
             if (count % 2 == 1) {
                 kept.add(key + "stays raised");
             }

@@ -99,8 +99,10 @@ public final class AlarmFit {
                         && Truth.isPossible(own, List.of(demand)))
                 .flatMap(demand -> KeyCondition.lookupsIn(demand, new ArrayList<>()).stream())
                 .findFirst()
-                .map(lookup -> "table " + lookup.table() + " is joined under this alarm, so a key that it takes out or changes would stay"
-                        + " raised; join it in the alarm, with the same WHERE, and take any of its columns in PER from there")
+                .map(
+                        lookup -> "table " + lookup.table()
+                                + " is joined under this alarm, so a key that it takes out or changes would stay"
+                                + " raised; join it in the alarm, with the same WHERE, and take any of its columns in PER from there")
                 .orElse(null);
     }
 

@@ -83,7 +83,9 @@ final class Constants {
         } else if (!call.operands().stream().allMatch(Literals::isLiteral)) {
             return call;
         }
-        return call.operands().stream().anyMatch(Constants::isNull) ? nullOf(call) : truthOf(call.operator() == Operator.AND);
+        return call.operands().stream().anyMatch(Constants::isNull)
+                ? nullOf(call)
+                : truthOf(call.operator() == Operator.AND);
     }
 
     private static Expr extremeOf(Expr.Call call, Scalar function) {

@@ -75,8 +75,8 @@ record Extent(List<Span> spans, boolean mayBeNull) {
                 spans.stream()
                         .flatMap(own -> other.spans.stream()
                                 .flatMap(theirs -> between(
-                                                Collections.max(List.of(own.low, theirs.low)),
-                                                Collections.min(List.of(own.high, theirs.high)))
+                                        Collections.max(List.of(own.low, theirs.low)),
+                                        Collections.min(List.of(own.high, theirs.high)))
                                         .spans
                                         .stream())),
                 mayBeNull && other.mayBeNull);

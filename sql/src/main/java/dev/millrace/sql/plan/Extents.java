@@ -125,7 +125,8 @@ final class Extents {
             case COALESCE ->
                 operands.stream()
                         .map(this::of)
-                        .reduce((one, next) -> one.mayBeNull() ? one.withNull(false).or(next) : one)
+                        .reduce((one, next) ->
+                                one.mayBeNull() ? one.withNull(false).or(next) : one)
                         .orElseThrow();
             case NULLIF -> unless(KeyCondition.test(Operator.EQUAL, operands.get(0), operands.get(1)), operands.get(0));
             case CAST, NEGATE, ABS, ROUND, FLOOR, CEIL, ADD, SUBTRACT, MULTIPLY, DIVIDE ->
@@ -150,7 +151,8 @@ final class Extents {
                         && call.operator().isComparison()
                         && call.operands().get(0).equals(value)
                         && Literals.isLiteral(call.operands().get(1))
-                ? values.and(boundsOf(test, false).getOrDefault(value, Extent.ANY).withNull(true))
+                ? values.and(
+                        boundsOf(test, false).getOrDefault(value, Extent.ANY).withNull(true))
                 : values;
     }
 
@@ -198,15 +200,12 @@ final class Extents {
         } else if (isFactor(first) && call.operator() == Operator.MULTIPLY) {
             return scaled(Operator.MULTIPLY, other, first, call.type());
         }
-        Function<Extent, Cut> least = values -> values.spans().stream()
-                .map(Span::low)
-                .min(Cut::compareTo)
-                .orElse(Cut.GREATEST);
-        int sign = Math.min(least.apply(one).compareTo(AT_ZERO), least.apply(other).compareTo(AT_ZERO));
+        Function<Extent, Cut> least = values ->
+                values.spans().stream().map(Span::low).min(Cut::compareTo).orElse(Cut.GREATEST);
+        int sign =
+                Math.min(least.apply(one).compareTo(AT_ZERO), least.apply(other).compareTo(AT_ZERO));
         boolean isPositive = sign > 0 && call.type() == ColumnType.DOUBLE;
-        return sign < 0
-                ? Extent.ANY
-                : Extent.between(new Cut(ZERO, isPositive ? 1 : 0), Cut.GREATEST);
+        return sign < 0 ? Extent.ANY : Extent.between(new Cut(ZERO, isPositive ? 1 : 0), Cut.GREATEST);
     }
 
     private static boolean isFactor(Expr value) {
@@ -220,7 +219,12 @@ final class Extents {
         return Extent.of(
                 values.spans().stream()
                         .map(span -> new Span(
-                                computed(operator, turned.apply(sign > 0 ? span.low() : span.high()), by, type, Cut.LEAST),
+                                computed(
+                                        operator,
+                                        turned.apply(sign > 0 ? span.low() : span.high()),
+                                        by,
+                                        type,
+                                        Cut.LEAST),
                                 computed(
                                         operator,
                                         turned.apply(sign > 0 ? span.high() : span.low()),

@@ -67,8 +67,9 @@ public record Lineage(List<Column> columns, int causes, List<Expr> demands, bool
     /** The same, if it had this filter. */
     static Lineage of(QueryPlan plan, @Nullable Lineage read, Expr filter) {
         Watermark watermark = Timing.of(plan).watermark();
-        Lineage rows =
-                read != null ? read : new Lineage(List.of(), 0, List.of(), watermark == null || !watermark.followsData());
+        Lineage rows = read != null
+                ? read
+                : new Lineage(List.of(), 0, List.of(), watermark == null || !watermark.followsData());
         if (plan instanceof QueryPlan.Alert alert) {
             Extents extents = rows.extents().where(filter);
             return new Lineage(
@@ -109,7 +110,9 @@ public record Lineage(List<Column> columns, int causes, List<Expr> demands, bool
         return new Lineage(
                 windows.outputs().stream()
                         .map(output -> new Column(
-                                given.of(output), EmptyValue.of(output, groups.emptyValues()), groups.readsTables(output)))
+                                given.of(output),
+                                EmptyValue.of(output, groups.emptyValues()),
+                                groups.readsTables(output)))
                         .toList(),
                 hidesRows ? 0 : keepsRows ? causes : 1,
                 demandsOn(windows, filter),
@@ -164,12 +167,17 @@ public record Lineage(List<Column> columns, int causes, List<Expr> demands, bool
                 .filter(Objects::nonNull)
                 .forEach(all::add);
         for (int column = 0; column < values.size(); column++) {
-            Expr joined = hasLookup(values.get(column)) ? KeyCondition.overKeys(values.get(column), unjoined, -1) : null;
+            Expr joined =
+                    hasLookup(values.get(column)) ? KeyCondition.overKeys(values.get(column), unjoined, -1) : null;
             if (joined != null) {
                 all.add(KeyCondition.same(new Expr.Input(column, joined.type()), joined));
             }
         }
-        return all.stream().filter(Lineage::hasLookup).distinct().limit(MOST_DEMANDS).toList();
+        return all.stream()
+                .filter(Lineage::hasLookup)
+                .distinct()
+                .limit(MOST_DEMANDS)
+                .toList();
     }
 
     private static boolean hasLookup(Expr value) {
@@ -181,7 +189,8 @@ public record Lineage(List<Column> columns, int causes, List<Expr> demands, bool
         Lineage all = new Lineage(Collections.nCopies(Derivation.FIRST_BLOCK, Column.UNKNOWN), 0, List.of(), true);
         int width = derivation.inputs().get(0).columnCount();
         if (derivation.joins().isEmpty()) {
-            return all.beside(inputs.stream().reduce((one, next) -> one.or(next, width)).orElseThrow(), width, false);
+            return all.beside(
+                    inputs.stream().reduce((one, next) -> one.or(next, width)).orElseThrow(), width, false);
         }
         for (int input = 0; input < inputs.size(); input++) {
             boolean isOuter = input > 0 && derivation.joins().get(input - 1).isOuter();
@@ -227,7 +236,9 @@ public record Lineage(List<Column> columns, int causes, List<Expr> demands, bool
                 isOuter ? causes : hasCauses ? causes + block.causes : 0,
                 isOuter
                         ? demands
-                        : Stream.concat(demands.stream(), moved).limit(MOST_DEMANDS).toList(),
+                        : Stream.concat(demands.stream(), moved)
+                                .limit(MOST_DEMANDS)
+                                .toList(),
                 followsClock && block.followsClock);
     }
 }

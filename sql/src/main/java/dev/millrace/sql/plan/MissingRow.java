@@ -58,7 +58,8 @@ final class MissingRow {
     private boolean mayDiffer(AlarmRule.Trigger trigger, int cause) {
         Expr judged = given(trigger.condition(), this::valueOrNull);
         Expr real = given(
-                trigger.condition(), column -> (emptyValueOf(column).sureFor() >>> cause & 1) == 0 ? column : valueOf(column));
+                trigger.condition(),
+                column -> (emptyValueOf(column).sureFor() >>> cause & 1) == 0 ? column : valueOf(column));
         Extents extents = new Extents(column -> {
             Lineage.Column known = reading.at(column);
             Expr value = known.whenEmpty().value();
@@ -81,13 +82,15 @@ final class MissingRow {
             return call.operands().stream().anyMatch(this::testsAnAggregate);
         }
         return ValueParts.columnsIn(condition)
-                        .anyMatch(column -> !isGiven(column) && emptyValueOf(column).isOfAggregates())
+                        .anyMatch(column ->
+                                !isGiven(column) && emptyValueOf(column).isOfAggregates())
                 && !Constants.isNull(Constants.folded(given(condition, this::valueOf)));
     }
 
     private Expr given(Expr expr, Function<Expr.Input, Expr> values) {
         return Objects.requireNonNull(Screen.rewritten(
-                expr, part -> part instanceof Expr.Input column ? isGiven(column) ? part : values.apply(column) : null));
+                expr,
+                part -> part instanceof Expr.Input column ? isGiven(column) ? part : values.apply(column) : null));
     }
 
     /** The alarm has its keys and its window's bounds, with or without a row. */

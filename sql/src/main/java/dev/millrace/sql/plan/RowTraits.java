@@ -36,7 +36,13 @@ public record RowTraits(
     /** Of a query's results, given those of its stream if that is derived. */
     public static RowTraits of(QueryPlan plan, @Nullable RowTraits read) {
         if (read == null) {
-            return new RowTraits(Rhythm.of(plan, null), Screen.of(plan, null), false, picksTimes(plan), List.of(), Lineage.of(plan, null));
+            return new RowTraits(
+                    Rhythm.of(plan, null),
+                    Screen.of(plan, null),
+                    false,
+                    picksTimes(plan),
+                    List.of(),
+                    Lineage.of(plan, null));
         }
         List<Integer> sparse = plan instanceof QueryPlan.Windowed windows
                 ? read.sparseOutputsOf(plan).stream()

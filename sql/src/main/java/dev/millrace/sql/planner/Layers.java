@@ -156,8 +156,8 @@ final class Layers {
                     .plan(streams::tableOf, level);
         }
         Origin written = originOf(alarm.source(), alarm.alias, alarm.join());
-        boolean needsRecords =
-                MergedSubquery.judgesRows(alarm) && (hasOwnTime(written) || MergedSubquery.hasTimers(alarm) || restsOnTables(written));
+        boolean needsRecords = MergedSubquery.judgesRows(alarm)
+                && (hasOwnTime(written) || MergedSubquery.hasTimers(alarm) || restsOnTables(written));
         Origin origin =
                 needsRecords || wantsMeasuredTime(alarm.source(), written) ? written.mergedIfPossible() : written;
         if (Window.sessionGapMs(alarm.source().window()) != null) {
