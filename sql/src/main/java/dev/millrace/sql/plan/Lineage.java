@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -96,7 +95,7 @@ public record Lineage(List<Column> columns, int causes, List<Expr> demands, bool
         Extents passed = extents().where(filter);
         List<Column> groupRow = new ArrayList<>(Collections.nCopies(QueryPlan.Windowed.FIRST_KEY, Column.UNKNOWN));
         for (Expr key : windows.keys()) {
-            EmptyValue whenEmpty = keepsRows ? EmptyValue.of(key, emptyValues()) : EmptyValue.UNKNOWN;
+            EmptyValue whenEmpty = keepsRows ? EmptyValue.of(key, this::whenEmpty) : EmptyValue.UNKNOWN;
             groupRow.add(new Column(passed.of(key), whenEmpty, readsTables(key)));
         }
         for (Aggregate each : windows.aggregates()) {
@@ -111,7 +110,7 @@ public record Lineage(List<Column> columns, int causes, List<Expr> demands, bool
                 windows.outputs().stream()
                         .map(output -> new Column(
                                 given.of(output),
-                                EmptyValue.of(output, groups.emptyValues()),
+                                EmptyValue.of(output, groups::whenEmpty),
                                 groups.readsTables(output)))
                         .toList(),
                 hidesRows ? 0 : keepsRows ? causes : 1,
@@ -128,8 +127,8 @@ public record Lineage(List<Column> columns, int causes, List<Expr> demands, bool
         return new Lineage(given, sequence.leavesRecordsOut() ? 0 : causes, demands, followsClock);
     }
 
-    private IntFunction<EmptyValue> emptyValues() {
-        return column -> at(column).whenEmpty;
+    private EmptyValue whenEmpty(int column) {
+        return at(column).whenEmpty;
     }
 
     /** Whether a row meets the condition or not whatever its window holds, and whenever that is. */
