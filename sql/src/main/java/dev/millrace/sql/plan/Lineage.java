@@ -109,9 +109,7 @@ public record Lineage(List<Column> columns, int causes, List<Expr> demands, bool
         return new Lineage(
                 windows.outputs().stream()
                         .map(output -> new Column(
-                                given.of(output),
-                                EmptyValue.of(output, groups::whenEmpty),
-                                groups.readsTables(output)))
+                                given.of(output), EmptyValue.of(output, groups::whenEmpty), groups.readsTables(output)))
                         .toList(),
                 hidesRows ? 0 : keepsRows ? causes : 1,
                 demandsOn(windows, filter),
