@@ -10,7 +10,7 @@ from contextlib import closing
 from pathlib import Path
 from random import Random
 
-from . import checks, delays, drills, faults, history, limits, roll, soak, upgrade
+from . import checks, delays, drills, faults, history, limits, recovery, roll, soak, upgrade
 from .local import MILLRACE, LocalCluster
 from .recording import session
 
@@ -60,10 +60,10 @@ def run_drills(options):
     )
 
 
-def _with_small_heaps(options, launcher):
+def _with_small_heaps(options, launcher, folder="cluster"):
     heap = f"-Xms{options.heap}m -Xmx{options.heap}m -Xmn{options.heap // 4}m"
     os.environ["MILLRACE_NODE_OPTS"] = f"{heap} {os.environ.get('MILLRACE_NODE_OPTS', '')}"
-    return LocalCluster(options.out / "cluster", options.nodes, options.port, False, launcher)
+    return LocalCluster(options.out / folder, options.nodes, options.port, False, launcher)
 
 
 def run_upgrade(options):
@@ -81,6 +81,17 @@ def run_roll(options):
 def run_soak(options):
     with _with_small_heaps(options, MILLRACE) as cluster:
         return soak.run(cluster, options.seed, options.seconds, options.users, options.only)
+
+
+def run_recovery(options):
+    violations = 0
+    for rules in (recovery.Rules(time, size) for time in options.times for size in options.sizes):
+        print(f"Time: {rules.time}. Queries: {rules.size}", flush=True)
+        with _with_small_heaps(options, MILLRACE, f"{rules.time}-{rules.size}") as cluster:
+            violations += recovery.run(
+                cluster, rules, options.seed, options.share, options.only, options.rounds, options.rest
+            )
+    return violations
 
 
 def _cases(check, target):
@@ -138,6 +149,15 @@ def parse_arguments():
     greedy.add_argument("--users", type=int, default=2, help="how many act at once")
     greedy.add_argument("--only", nargs="+", choices=soak.EPISODES, default=list(soak.EPISODES), metavar="EPISODE")
     greedy.set_defaults(run=run_soak)
+    busy = commands.add_parser("recovery", parents=[small], help="disturb a busy cluster, and time its way back")
+    busy.add_argument("--seed", type=int, default=1, help="draws the records and the victims")
+    busy.add_argument("--times", nargs="+", choices=recovery.TIMES, default=recovery.TIMES)
+    busy.add_argument("--sizes", nargs="+", choices=recovery.SIZES, default=recovery.SIZES)
+    busy.add_argument("--only", nargs="+", choices=recovery.DISTURBANCES, default=list(recovery.DISTURBANCES))
+    busy.add_argument("--share", type=float, default=0.6, help="of the cores, which the load takes")
+    busy.add_argument("--rounds", type=int, default=10, help="how many disturbances in a row")
+    busy.add_argument("--rest", type=float, default=300, help="seconds after the last, until the CPU is compared")
+    busy.set_defaults(run=run_recovery)
     older = commands.add_parser("upgrade", parents=[small], help="start this release on an older one's folders")
     older.add_argument("release", type=Path, help="the older release, unpacked")
     older.add_argument("--ending", choices=upgrade.ENDINGS, default="stop", help="how its cluster ends")
