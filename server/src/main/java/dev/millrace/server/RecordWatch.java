@@ -10,6 +10,12 @@ final class RecordWatch implements Ticks.Listener {
 
     private volatile long seenAtNanos = System.nanoTime() - LATELY_NANOS;
 
+    private volatile boolean hasHadTick;
+
+    boolean hasHadTick() {
+        return hasHadTick;
+    }
+
     boolean sawAnyLately() {
         return System.nanoTime() - seenAtNanos < LATELY_NANOS;
     }
@@ -19,6 +25,7 @@ final class RecordWatch implements Ticks.Listener {
         if (!tick.batches().isEmpty()) {
             seenAtNanos = System.nanoTime();
         }
+        hasHadTick = true;
     }
 
     @Override

@@ -158,6 +158,11 @@ public final class RunningNode implements AutoCloseable {
         return records.sawAnyLately();
     }
 
+    /** Until then, it cannot know whether the cluster takes records. */
+    public boolean hasHadTick() {
+        return records.hasHadTick();
+    }
+
     /** What its account has given out. */
     public long heldBytes() {
         return memory.shares().stream()

@@ -23,13 +23,14 @@ public final class NodeMain {
     static void run(NodeConfig config, BiFunction<NodeConfig, CompletableFuture<Void>, RunningNode> starter) {
 
         CompletableFuture<Void> warm = new CompletableFuture<>();
+        Neighbours neighbours = Neighbours.ofThisProcess();
         RunningNode node = starter.apply(config, warm);
         if (warmUpMs() == 0) {
             warm.complete(null);
             return;
         }
         Optimiser optimiser = new Optimiser();
-        new WarmUp(node, optimiser, warm).run(config, warmUpMs());
+        new WarmUp(node, optimiser, neighbours, warm).run(config, warmUpMs());
         QuietCollector collector = new QuietCollector(node::seesRecords);
         while (true) {
             optimiser.freeIfDue();

@@ -51,9 +51,12 @@ final class WarmUp {
     private final RunningNode node;
     private final Optimiser optimiser;
     private final CompletableFuture<Void> warm;
+    private final Neighbours neighbours;
     private volatile boolean isOver;
+    private volatile boolean hasGivenWay;
 
-    WarmUp(RunningNode node, Optimiser optimiser, CompletableFuture<Void> warm) {
+    WarmUp(RunningNode node, Optimiser optimiser, Neighbours neighbours, CompletableFuture<Void> warm) {
+        this.neighbours = neighbours;
         this.node = node;
         this.optimiser = optimiser;
         this.warm = warm;
@@ -64,6 +67,7 @@ final class WarmUp {
     }
 
     void run(NodeConfig config, long waitMs) {
+        awaitFirstTickIfCrowded(waitMs);
         long endNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(waitMs - waitMs / CLEARING_PART);
         boolean hasOneCore = Runtime.getRuntime().availableProcessors() == 1;
         long drillMs = hasOneCore ? Math.round(waitMs * DRILL_PART_ON_ONE_CORE) : 0;
@@ -81,10 +85,13 @@ final class WarmUp {
                         sent -> (!hasOneCore && compiler.isBusy()) || sent < LEAST_REQUESTS));
         // Beside the load, one long compilation can outlast a spell, and so look like none.
         CompilerWatch unhindered = CompilerWatch.ofThisProcess();
-        while (hasOneCore && endNanos - System.nanoTime() > 0 && unhindered.isBusy()) {
+        while (hasOneCore && endNanos - System.nanoTime() > 0 && !wouldHinder() && unhindered.isBusy()) {
             Machine.pause();
         }
         isOver = true;
+        if (hasGivenWay) {
+            LOG.info("The warm-up ended early, since records are flowing and other processes need this node's cores");
+        }
         failure.or(() -> drill.handle((done, thrown) -> Optional.ofNullable(thrown))
                         .join())
                 .ifPresent(cause ->
@@ -97,18 +104,34 @@ final class WarmUp {
         optimiser.confine();
     }
 
+    /** A node that returns takes some seconds to learn whether the others are under load. */
+    private void awaitFirstTickIfCrowded(long waitMs) {
+        long endNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(waitMs);
+        while (neighbours.areBusy() && !node.hasHadTick() && endNanos - System.nanoTime() > 0) {
+            Machine.pause();
+        }
+    }
+
+    /** Once it would, it is over for good, and the real work warms the node. */
+    private boolean wouldHinder() {
+        if (!hasGivenWay && neighbours.needTheCores() && node.seesRecords()) {
+            hasGivenWay = true;
+        }
+        return hasGivenWay;
+    }
+
     private void drillEngine() {
         // Fewer cores have no time to compile more than the commonest paths.
         List<EngineDrill> drills = Runtime.getRuntime().availableProcessors() < CORES_FOR_USUAL_WAIT
                 ? List.of(EngineDrill.usual())
                 : List.of(EngineDrill.usual(), EngineDrill.broad());
-        for (; !isOver; Machine.pause(DRILL_GAP_MS)) {
+        for (; !isOver && !wouldHinder(); Machine.pause(DRILL_GAP_MS)) {
             drills.forEach(EngineDrill::runASecond);
         }
     }
 
     private Optional<Throwable> load(int nodes, NodeConfig config, long endNanos, IntPredicate goesOn) {
-        if (endNanos - System.nanoTime() <= 0) {
+        if (endNanos - System.nanoTime() <= 0 || wouldHinder()) {
             return Optional.empty();
         }
         return ThrowawayCluster.use(
@@ -118,7 +141,7 @@ final class WarmUp {
                     if (node.seesRecords()) {
                         optimiser.confine();
                     }
-                    return goesOn.test(sent);
+                    return !wouldHinder() && goesOn.test(sent);
                 }));
     }
 }

@@ -20,7 +20,7 @@ public interface Clock {
         return 0;
     }
 
-    /** How much of the cores that this process shares with others was in use since the last call, from 0 to 1. Only {@link Headway} asks. */
+    /** How much of the cores that this process shares with others was in use since the last call, from 0 to 1. So each clock has one caller. */
     default double sharedCoresBusy() {
         return 0;
     }
