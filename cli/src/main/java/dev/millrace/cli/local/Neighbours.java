@@ -34,7 +34,8 @@ final class Neighbours {
     }
 
     static Neighbours ofThisProcess() {
-        return new Neighbours(new SystemClock(), () -> CoreList.parse(CoreList.allowed()).cardinality());
+        return new Neighbours(
+                new SystemClock(), () -> CoreList.parse(CoreList.allowed()).cardinality());
     }
 
     /** Whether they used much of the cores in the last whole spell. */
