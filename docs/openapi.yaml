@@ -243,15 +243,12 @@ paths:
       operationId: subscribe
       summary: Follow queries
       x-roles: [read]
-      parameters:
-        - {name: second, in: query, description: The same queries are followed on another node too. This feed ends when its node is busy, schema: {type: boolean}}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Subscription"}}}
       responses:
         "200":
           description: Lines without end
-          headers: {Second-Feed: {description: A second feed may be opened on another node, schema: {type: string, enum: [welcome]}}}
           content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/ResultLine"}}, application/x-millrace-results: {}}
         default: {$ref: "#/components/responses/Error"}
 

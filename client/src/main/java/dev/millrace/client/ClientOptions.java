@@ -6,13 +6,10 @@ import java.time.Duration;
  * The settings of a {@link MillraceClient}.
  *
  * @param threads the most threads for requests. Subscriptions may have as many again
- * @param connections about how many may be open for requests. A subscription has one or two of its own besides
+ * @param connections about how many may be open for requests. A subscription has one of its own besides
  * @param timeout how long a statement or a read is retried
- * @param secondFeeds whether a subscription also follows a second node, where the cluster has CPU for that. Neither node's pauses then delay a
- *     window, but each is sent twice
  */
-public record ClientOptions(
-        int threads, int connections, Duration timeout, Credentials credentials, boolean secondFeeds) {
+public record ClientOptions(int threads, int connections, Duration timeout, Credentials credentials) {
     public static final ClientOptions DEFAULTS = new ClientOptions(
             Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 2)),
             4096,
@@ -25,27 +22,19 @@ public record ClientOptions(
         }
     }
 
-    public ClientOptions(int threads, int connections, Duration timeout, Credentials credentials) {
-        this(threads, connections, timeout, credentials, true);
-    }
-
     public ClientOptions withThreads(int count) {
-        return new ClientOptions(count, connections, timeout, credentials, secondFeeds);
+        return new ClientOptions(count, connections, timeout, credentials);
     }
 
     public ClientOptions withConnections(int count) {
-        return new ClientOptions(threads, count, timeout, credentials, secondFeeds);
+        return new ClientOptions(threads, count, timeout, credentials);
     }
 
     public ClientOptions withTimeout(Duration duration) {
-        return new ClientOptions(threads, connections, duration, credentials, secondFeeds);
+        return new ClientOptions(threads, connections, duration, credentials);
     }
 
     public ClientOptions withCredentials(Credentials given) {
-        return new ClientOptions(threads, connections, timeout, given, secondFeeds);
-    }
-
-    public ClientOptions withSecondFeeds(boolean wanted) {
-        return new ClientOptions(threads, connections, timeout, credentials, wanted);
+        return new ClientOptions(threads, connections, timeout, given);
     }
 }

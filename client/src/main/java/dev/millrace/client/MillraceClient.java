@@ -150,7 +150,7 @@ public final class MillraceClient implements AutoCloseable {
 
     /** The same, where an earlier process has heard that these names' queries ended. They are awaited if the cluster has forgotten them. */
     public Subscription subscribe(List<Cursor> cursors, Set<String> ended, SubscriptionListener listener) {
-        return new Subscription(transport.feedRoute(), cursors, ended, listener, options.secondFeeds());
+        return new Subscription(transport.feedRoute(), cursors, ended, listener);
     }
 
     /** Where each query's kept results begin. {@link Cursor#fromStart} fails once any have expired or been purged. */

@@ -4,7 +4,6 @@ import dev.millrace.client.transport.Json;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -23,10 +22,6 @@ final class Positions {
     private final List<String> names;
     private final Map<String, Integer> indexByName = new HashMap<>();
     private final long[] after;
-
-    /** How far a second feed has given each query's windows, which may be past where the first one's reply has got. */
-    private final long[] raced;
-
     private final long[] noticesAfter;
     private final long[] lives;
 
@@ -56,8 +51,6 @@ final class Positions {
     Positions(List<Cursor> cursors, Set<String> ended) {
         names = cursors.stream().map(Cursor::query).toList();
         after = timesOf(cursors, Cursor::after);
-        raced = new long[names.size()];
-        Arrays.fill(raced, UNKNOWN);
         noticesAfter = timesOf(cursors, Cursor::noticesAfter);
         lives = timesOf(cursors, Cursor::life);
         firstWitnesses = timesOf(cursors, Cursor::witness);
@@ -91,29 +84,8 @@ final class Positions {
         return names.get(index);
     }
 
-    /** Whether neither feed has got so far. */
     synchronized boolean isNew(int index, long windowEnd) {
         return windowEnd > position(index);
-    }
-
-    /** Whether the first feed has got so far itself. */
-    synchronized boolean isRepeat(int index, long windowEnd) {
-        return windowEnd <= firstFeedsPosition(index);
-    }
-
-    synchronized void onRaced(int index, long windowEnd) {
-        raced[index] = windowEnd;
-    }
-
-    synchronized boolean knowsLife(int index, long startsAt) {
-        return lives[index] == startsAt;
-    }
-
-    /** What a second feed may ask for: the names that have a query. There are none until all of them have a place to go on from. */
-    synchronized List<Cursor> toRace() {
-        boolean arePlaced =
-                !awaitingRaised.intersects(live) && live.stream().allMatch(index -> position(index) != UNKNOWN);
-        return arePlaced ? live.stream().mapToObj(this::cursor).toList() : List.of();
     }
 
     synchronized void onWindowHandled(int index, long windowEnd) {
@@ -218,10 +190,6 @@ final class Positions {
     }
 
     private long position(int index) {
-        return Math.max(raced[index], firstFeedsPosition(index));
-    }
-
-    private long firstFeedsPosition(int index) {
         return isOpen(index) ? Math.max(after[index], progress) : after[index];
     }
 

@@ -17,9 +17,6 @@ final class ResultReader implements LineFeed.Reader, ReplyLines.Handler {
     /** Progress comes every 100 ms. The subscribers of a node that freezes then have their results from another within 300 ms. */
     private static final long SILENCE_MS = 175;
 
-    /** A subscription that is further behind is reading stored results, which two nodes would do no sooner. */
-    private static final long LIVE_WITHIN_MS = 2000;
-
     private final Positions positions;
     private final SubscriptionListener listener;
     private final LineFeed feed;
@@ -34,9 +31,6 @@ final class ResultReader implements LineFeed.Reader, ReplyLines.Handler {
     private boolean refused;
     private boolean hadProgress;
     private long logProgress = ResultLine.ABSENT;
-
-    /** How often the present reply's progress has moved. */
-    private long steps;
 
     ResultReader(Route route, Positions positions, SubscriptionListener listener) {
         this.positions = positions;
@@ -56,13 +50,7 @@ final class ResultReader implements LineFeed.Reader, ReplyLines.Handler {
     @Override
     public Request nextRequest() {
         lines.forgetNames();
-        steps = 0;
         return SubscribeRequest.of(Request.SUBSCRIBE_PATH, positions.resume(), positions);
-    }
-
-    /** Only a progress line that follows the opening is sure to give the positions of notices, which no window may be taken without. */
-    boolean isLive() {
-        return steps > 1 && Math.max(positions.progress(), logProgress) > feed.nodeTimeMs() - LIVE_WITHIN_MS;
     }
 
     @Override
@@ -99,43 +87,30 @@ final class ResultReader implements LineFeed.Reader, ReplyLines.Handler {
 
     @Override
     public boolean onWindow(int index, long start, long end, boolean partial, boolean gap) {
-        if (positions.isRepeat(index, end)) {
+        if (!positions.isNew(index, end)) {
             listener.onRepeatedWindow(positions.name(index), end);
             return false;
         }
-        if (positions.isNew(index, end)) {
-            give(window, index, start, end, partial, gap);
-        }
+        markLive();
+        window.describe(positions.name(index), index, start, end, partial, gap);
+        listener.onWindow(window);
         positions.onWindowHandled(index, end);
         return true;
     }
 
-    /** For a new window, whichever feed has brought its rows. */
-    void give(Window rows, int index, long start, long end, boolean partial, boolean gap) {
-        markLive();
-        rows.describe(positions.name(index), index, start, end, partial, gap);
-        listener.onWindow(rows);
-    }
-
     @Override
     public boolean onLoss(int index, long from, long to) {
-        if (positions.isRepeat(index, to)) {
+        if (!positions.isNew(index, to)) {
             return false;
         }
-        if (positions.isNew(index, to)) {
-            giveLoss(index, from, to);
-        }
+        markLive();
+        listener.onLoss(positions.name(index), from, to);
         positions.onWindowHandled(index, to);
         return true;
     }
 
-    void giveLoss(int index, long from, long to) {
-        markLive();
-        listener.onLoss(positions.name(index), from, to);
-    }
-
-    /** For a notice of a stall or a loss, which both feeds bring. */
-    void giveStreamNotice(ResultLine line) {
+    /** For a notice of a stall or a loss. */
+    private void giveStreamNotice(ResultLine line) {
         Notice notice = line.notice();
         if (told.add(line.stream, notice, line.queries)) {
             IntStream concerned = line.queries.isEmpty()
@@ -214,7 +189,6 @@ final class ResultReader implements LineFeed.Reader, ReplyLines.Handler {
         boolean further = positions.onProgress(line.progress) || line.logProgress > logProgress;
         logProgress = Math.max(logProgress, line.logProgress);
         if (further) {
-            steps++;
             markLive();
         }
         listener.onProgress(positions.progress());

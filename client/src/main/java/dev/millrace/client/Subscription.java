@@ -11,17 +11,9 @@ public final class Subscription implements AutoCloseable {
     private final Positions positions;
     private final ResultReader reader;
 
-    Subscription(
-            Route route,
-            List<Cursor> cursors,
-            Set<String> ended,
-            SubscriptionListener listener,
-            boolean followsTwoNodes) {
+    Subscription(Route route, List<Cursor> cursors, Set<String> ended, SubscriptionListener listener) {
         positions = new Positions(cursors, ended);
         reader = new ResultReader(route, positions, listener);
-        if (followsTwoNodes) {
-            reader.feed().addSecond(new SecondReader(positions, reader));
-        }
         reader.feed().startAtHome();
     }
 

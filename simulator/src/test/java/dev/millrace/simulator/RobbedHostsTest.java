@@ -3,10 +3,7 @@ package dev.millrace.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.Node;
-import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
-import dev.millrace.cluster.delivery.Subscriber;
-import dev.millrace.cluster.delivery.Subscription;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.ShardId;
@@ -33,7 +30,7 @@ class RobbedHostsTest {
 
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2})
-    void anyOneReplicaGivesAWindowOnTime(int turn) {
+    void noReplicasPauseHoldsUpAWindow(int turn) {
         begin(SPACIOUS);
         ShardId shard = shardOfQuery();
         List<String> replicas = replicasOf(shard);
@@ -45,7 +42,7 @@ class RobbedHostsTest {
         long end = scene.world.wallMs() + 5;
 
         replicas.stream()
-                .filter(replica -> view().topology().turnOf(replica, shard) != turn)
+                .filter(replica -> view().topology().turnOf(replica, shard) == turn)
                 .forEach(replica -> scene.world.machine(replica).pause());
         scene.world.runFor(45);
 
@@ -108,47 +105,6 @@ class RobbedHostsTest {
         assertThat(scene.world.runUntil(() -> view().isSlow(Objects.requireNonNull(view().member(address))), 10_000))
                 .isTrue();
         scene.world.runFor(300);
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {3, SPACIOUS})
-    void onlyASpaciousClusterServesSecondFeeds(int nodes) {
-        begin(nodes);
-
-        CompletableFuture<Subscription> reply = askForSecondFeed(1);
-
-        assertThat(scene.subscribe(0, "q", 0).welcomesSecond()).isEqualTo(nodes == SPACIOUS);
-        scene.world.runFor(500);
-        assertThat(reply).isDone();
-        assertThat(reply.isCompletedExceptionally()).isEqualTo(nodes != SPACIOUS);
-    }
-
-    @Test
-    void aRobbedHostServesNoSecondFeed() {
-        begin(SPACIOUS);
-        scene.world.every(10, () -> scene.machine(1).steal(3));
-        scene.world.runFor(4_000);
-
-        CompletableFuture<Subscription> ofRobbed = askForSecondFeed(1);
-        CompletableFuture<Subscription> ofOther = askForSecondFeed(2);
-        scene.world.runFor(500);
-
-        assertThat(ofRobbed).isCompletedExceptionally();
-        assertThat(ofOther).isCompleted();
-    }
-
-    private CompletableFuture<Subscription> askForSecondFeed(int node) {
-        return scene.node(node).subscribe(List.of(new Cursor("q", 0L)), new Subscriber() {
-            @Override
-            public void deliver(List<ResultLine> lines, Runnable sent) {
-                sent.run();
-            }
-
-            @Override
-            public boolean isSecond() {
-                return true;
-            }
-        });
     }
 
     private void begin(int nodes) {

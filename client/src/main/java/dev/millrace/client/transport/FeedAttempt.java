@@ -32,10 +32,6 @@ abstract class FeedAttempt implements Connection.Receiver {
         return status == 200;
     }
 
-    final boolean isRefused() {
-        return status != 0 && !isServed();
-    }
-
     final Refusal refusal() {
         return Refusal.of(node, status, buffer.contents());
     }

@@ -2,10 +2,8 @@ package dev.millrace.client.transport;
 
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
-import dev.millrace.records.SecondFeeds;
 import dev.millrace.records.wire.Bytes;
 import io.netty.buffer.ByteBuf;
-import io.netty.handler.codec.http.HttpResponse;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.Set;
@@ -66,7 +64,6 @@ public final class LineFeed {
     private final CompletableFuture<Void> done;
     private final Set<Node> tried = new HashSet<>();
     private @Nullable Reply current;
-    private @Nullable SecondFeed second;
     private int failures;
     private long checksInAll;
 
@@ -81,16 +78,6 @@ public final class LineFeed {
         done = route.dispatcher().newFuture();
     }
 
-    /** Has another node followed too, where the cluster welcomes that. Call it before {@link #start}. */
-    public void addSecond(SecondFeed.Reader secondReader) {
-        second = new SecondFeed(route, secondReader, this::guarded);
-    }
-
-    /** What the wall clock of the present node shows. */
-    public long nodeTimeMs() {
-        return current == null ? System.currentTimeMillis() : current.node.timeMs();
-    }
-
     public void start() {
         start(this::connect);
     }
@@ -102,7 +89,7 @@ public final class LineFeed {
 
     @SuppressWarnings("FutureReturnValueIgnored") // The callback only queues a task.
     private void start(Runnable firstStep) {
-        done.whenComplete((nothing, error) -> route.dispatcher().execute(this::disconnectBoth));
+        done.whenComplete((nothing, error) -> route.dispatcher().execute(this::disconnect));
         route.dispatcher().execute(firstStep);
         route.dispatcher().later(CHECK_MS, this::check);
     }
@@ -145,13 +132,6 @@ public final class LineFeed {
         });
     }
 
-    private void disconnectBoth() {
-        disconnect();
-        if (second != null) {
-            second.hangUp();
-        }
-    }
-
     private void disconnect() {
         if (current != null) {
             current.abandon();
@@ -171,9 +151,6 @@ public final class LineFeed {
             if (current != null) {
                 current.check();
             }
-            if (current != null && second != null) {
-                second.review(current.node, current.welcomesSecond);
-            }
             route.dispatcher().later(CHECK_MS, this::check);
         });
     }
@@ -190,7 +167,6 @@ public final class LineFeed {
     }
 
     private final class Reply extends FeedAttempt {
-        private boolean welcomesSecond;
         private boolean begun;
         private int checks;
         private int silentChecks;
@@ -229,12 +205,6 @@ public final class LineFeed {
         private void losePatience(String reason) {
             doublings = Math.min(MOST_DOUBLINGS, doublings + 1);
             moveOn(node.url() + " " + reason, 0);
-        }
-
-        @Override
-        public void onHead(HttpResponse head) {
-            super.onHead(head);
-            welcomesSecond = head.headers().contains(SecondFeeds.WELCOME_HEADER, SecondFeeds.WELCOME, true);
         }
 
         @Override

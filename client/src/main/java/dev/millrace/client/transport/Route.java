@@ -79,21 +79,16 @@ public final class Route {
                 .startAtOnce(dispatcher, FIRST_HOME_WITHIN_MS);
     }
 
-    /** For a subscription that has yet to begin. */
+    /** Makes its home the node that the cluster would have a new subscription use. A client of few nodes does not ask. */
     void settleSubscriber(Runnable then) {
-        findSubscribersHome(home, found -> {
+        if (nodes.size() <= Transport.MOST_HOMES) {
+            then.run();
+            return;
+        }
+        askForSubscribersHome(home, home, 0, found -> {
             home = found;
             then.run();
         });
-    }
-
-    /** Gives the node that the cluster would have a subscription use, which may be the one that is asked first. A client of few nodes has that one at once. */
-    void findSubscribersHome(Node first, Consumer<Node> then) {
-        if (nodes.size() > Transport.MOST_HOMES) {
-            askForSubscribersHome(first, first, 0, then);
-        } else {
-            then.accept(first);
-        }
     }
 
     private void askForSubscribersHome(Node asked, Node lastHeard, int sentOn, Consumer<Node> then) {

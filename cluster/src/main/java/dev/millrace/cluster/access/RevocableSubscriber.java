@@ -32,11 +32,6 @@ final class RevocableSubscriber implements Subscriber {
     }
 
     @Override
-    public boolean isSecond() {
-        return subscriber.isSecond();
-    }
-
-    @Override
     public boolean isInDoubt() {
         try {
             pass.checkNotRevoked();

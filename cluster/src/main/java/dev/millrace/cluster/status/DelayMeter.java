@@ -33,9 +33,9 @@ public final class DelayMeter {
         this.clock = clock;
     }
 
-    /** A second feed's windows are counted on the first's node. Safe from any thread. */
+    /** Safe from any thread. */
     public Subscriber around(Subscriber subscriber) {
-        return subscriber.isSecond() ? subscriber : new Metered(subscriber);
+        return new Metered(subscriber);
     }
 
     /** By bucket, or empty if there is nothing to tell, as on most nodes of a large cluster. */

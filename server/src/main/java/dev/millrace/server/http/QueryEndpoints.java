@@ -8,7 +8,6 @@ import dev.millrace.records.Limits;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
 import dev.millrace.records.ProducerNumber;
-import dev.millrace.records.SecondFeeds;
 import dev.millrace.sql.syntax.Outline;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -40,11 +39,7 @@ final class QueryEndpoints {
         return new Call(
                 Limits.SQL_REQUEST_BYTES,
                 body -> SubscriptionReply.open(
-                        request.node(),
-                        SubscribeBody.parse(Requests.utf8(body)),
-                        request.thread(),
-                        request.headers(),
-                        Requests.value(request.url(), SecondFeeds.PARAMETER).equals("true")));
+                        request.node(), SubscribeBody.parse(Requests.utf8(body)), request.thread(), request.headers()));
     }
 
     /** The name is sought as in a subscription: as it is, and then ignoring case. */

@@ -58,8 +58,6 @@ sealed interface Reply permits Reply.Whole, Reply.Streamed, AckReply {
             return RecordFormat.NDJSON.mediaType();
         }
 
-        default void addTo(HttpHeaders headers) {}
-
         /** The version of a table that it reads from. */
         default @Nullable TableVersion table() {
             return null;

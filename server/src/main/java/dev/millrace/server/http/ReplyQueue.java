@@ -174,7 +174,6 @@ final class ReplyQueue {
             if (exchange.reply() instanceof Reply.Streamed reply) {
                 counts.count(HttpResponseStatus.OK.code());
                 HttpResponse head = exchange.streamHead(reply.contentType());
-                reply.addTo(head.headers());
                 if (HttpUtil.isTransferEncodingChunked(head)) {
                     out.frameChunksFor(pastEncoder());
                 }

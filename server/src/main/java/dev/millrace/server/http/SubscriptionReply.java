@@ -5,7 +5,6 @@ import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.delivery.Subscriber;
 import dev.millrace.cluster.delivery.Subscription;
-import dev.millrace.records.SecondFeeds;
 import dev.millrace.records.WindowFrames;
 import dev.millrace.server.runtime.TaskCpu;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -21,7 +20,6 @@ final class SubscriptionReply implements Reply.Streamed, Subscriber {
     private final Executor thread;
     private final boolean framed;
     private final boolean tellsGoingOn;
-    private final boolean isSecond;
     private @Nullable ResultText text;
     private @Nullable Subscription subscription;
     private volatile @Nullable LineStream stream;
@@ -32,36 +30,23 @@ final class SubscriptionReply implements Reply.Streamed, Subscriber {
     private long otherBytes;
     private boolean failed;
 
-    private SubscriptionReply(Executor thread, boolean framed, boolean tellsGoingOn, boolean isSecond) {
-        this.isSecond = isSecond;
+    private SubscriptionReply(Executor thread, boolean framed, boolean tellsGoingOn) {
         this.framed = framed;
         this.tellsGoingOn = tellsGoingOn;
         this.thread = thread;
     }
 
     static CompletableFuture<SubscriptionReply> open(
-            NodeApi node, List<Cursor> cursors, Executor thread, HttpHeaders headers, boolean isSecond) {
+            NodeApi node, List<Cursor> cursors, Executor thread, HttpHeaders headers) {
         boolean framed = headers.containsValue(HttpHeaderNames.ACCEPT, WindowFrames.MEDIA_TYPE, true);
-        SubscriptionReply reply = new SubscriptionReply(
-                thread, framed, framed || headers.containsValue("Prefer", "going-on", true), isSecond);
+        SubscriptionReply reply =
+                new SubscriptionReply(thread, framed, framed || headers.containsValue("Prefer", "going-on", true));
         return node.subscribe(cursors, reply).thenApplyAsync(reply::attach, thread);
     }
 
     @Override
     public CharSequence contentType() {
         return framed ? WindowFrames.MEDIA_TYPE : Reply.Streamed.super.contentType();
-    }
-
-    @Override
-    public void addTo(HttpHeaders headers) {
-        if (Objects.requireNonNull(subscription).welcomesSecond()) {
-            headers.add(SecondFeeds.WELCOME_HEADER, SecondFeeds.WELCOME);
-        }
-    }
-
-    @Override
-    public boolean isSecond() {
-        return isSecond;
     }
 
     @Override

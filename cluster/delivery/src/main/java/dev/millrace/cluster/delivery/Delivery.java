@@ -101,10 +101,6 @@ public final class Delivery {
 
     /** The reply fails only with a {@link MillraceException}. */
     public void subscribe(List<Cursor> cursors, Subscriber subscriber, CompletableFuture<Subscription> reply) {
-        if (subscriber.isSecond() && !subscriptions.takesSeconds()) {
-            reply.completeExceptionally(Subscriptions.noRoomForSeconds());
-            return;
-        }
         ticks.answerAfterFreshTick(
                 () -> subscriptions.subscribe(cursors, subscriber, reply), reply::completeExceptionally);
     }

@@ -9,7 +9,6 @@ import dev.millrace.cluster.runtime.Pulse;
 import dev.millrace.cluster.ticks.StepCounts;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.ClusterView;
-import dev.millrace.cluster.view.Races;
 import dev.millrace.cluster.view.ShardId;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -27,7 +26,6 @@ final class Feeds {
     private final ClusterView view;
     private final Map<ShardId, Feed> feeds = new LinkedHashMap<>();
     private final Gathering gathering;
-    private final Races races;
     private final Pulse review;
     private Map<String, List<ShardId>> leases = Map.of();
     private long renewedAtMs;
@@ -41,7 +39,6 @@ final class Feeds {
         this.ticks = ticks;
         view = ticks.view();
         gathering = new Gathering(environment.loop());
-        races = new Races(view.topology(), messenger.headway());
         review = new Pulse(environment.loop(), REVIEW_MS, this::review);
         // A span meant for this node's previous start must not match a new version.
         lastVersion = environment.random().nextLong(1L << 62);
@@ -63,16 +60,14 @@ final class Feeds {
         return gathering;
     }
 
-    /** Gathering saves writes, so a node with room for races does without it. */
     private void takeSecond(Feed first, long end, String replica, Runnable dispatch) {
         boolean isPrimary = replica.equals(view.topology().primaryOf(first.shard()));
         secondsFromPrimaries += isPrimary ? 1 : 0;
         secondsFromSpares += isPrimary ? 0 : 1;
         gathering.take(
-                races.haveRoom()
-                        || ShardId.allOf(first.shard().lane())
-                                .map(feeds::get)
-                                .allMatch(feed -> feed == null || feed.equals(first) || feed.position() >= end),
+                ShardId.allOf(first.shard().lane())
+                        .map(feeds::get)
+                        .allMatch(feed -> feed == null || feed.equals(first) || feed.position() >= end),
                 dispatch);
     }
 

@@ -38,8 +38,6 @@ final class OpenSubscription implements Subscription {
     private final Set<Track> ending = new LinkedHashSet<>();
 
     private final boolean isForUser;
-    private final boolean isSecond;
-    private final boolean welcomesSecond;
     private final boolean hasCursorFromNow;
     private final Progress progress;
     private final AwaitedNames awaited;
@@ -68,8 +66,6 @@ final class OpenSubscription implements Subscription {
         this.awaited = awaited;
         this.all = all;
         isForUser = subscriber.isUser();
-        isSecond = subscriber.isSecond();
-        welcomesSecond = view.topology().isSpacious();
         loop = environment.loop().ahead();
         this.view = view;
         allowance = all.newAllowance();
@@ -144,15 +140,6 @@ final class OpenSubscription implements Subscription {
             outbox.close(null);
             close();
         });
-    }
-
-    @Override
-    public boolean welcomesSecond() {
-        return welcomesSecond;
-    }
-
-    boolean isSecond() {
-        return isSecond;
     }
 
     List<Track> tracks() {

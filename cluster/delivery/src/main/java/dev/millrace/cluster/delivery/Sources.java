@@ -5,7 +5,6 @@ import dev.millrace.cluster.results.ReplicaRead;
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.view.ClusterView;
-import dev.millrace.cluster.view.Races;
 import dev.millrace.cluster.view.ShardId;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -19,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Which replicas one feed follows. It follows two and takes whichever span comes first, so one that freezes costs nothing. While
- * {@link Races} have room, or the feed is late all the same, it follows them all.
+ * the feed is late all the same, it follows them all.
  */
 final class Sources {
     private static final int FOLLOWED = 2;
@@ -59,7 +58,6 @@ final class Sources {
     private final ClusterView view;
     private final Clock clock;
     private final Messenger messenger;
-    private final Races races;
     private final Map<String, Source> followed = new LinkedHashMap<>();
     private final long openedAtMs;
     private long heardAtMs;
@@ -79,7 +77,6 @@ final class Sources {
         openedAtMs = clock.steadyMs();
         heardAtMs = openedAtMs;
         wantedAllAtMs = openedAtMs - CALM_MS;
-        races = new Races(view.topology(), messenger.headway());
         choose();
     }
 
@@ -134,7 +131,7 @@ final class Sources {
         long nowMs = clock.steadyMs();
         boolean isLate = position < shard.lane().epochStart(view.time() - LAG_MS)
                 && nowMs - openedAtMs >= FeedMessages.HEARTBEAT_MS;
-        if (isLate || (!shard.isForked() && races.haveRoom())) {
+        if (isLate) {
             wantedAllAtMs = nowMs;
         }
         followed.forEach((address, source) -> {

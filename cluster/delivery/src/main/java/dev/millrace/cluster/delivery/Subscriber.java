@@ -22,11 +22,6 @@ public interface Subscriber {
         return true;
     }
 
-    /** Whether it also gets the same lines from another node, and so loses only time if it is sent away. */
-    default boolean isSecond() {
-        return false;
-    }
-
     /** A sink hears all that a user would, but no crowd of users may keep it out. */
     default boolean mayBeRefused() {
         return isUser();

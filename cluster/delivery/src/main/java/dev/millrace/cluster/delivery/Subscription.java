@@ -7,11 +7,6 @@ public interface Subscription {
     /** Asks for a progress line now, ahead of the next regular one. Safe from any thread. */
     default void askForProgress() {}
 
-    /** Whether its subscriber may find another node that serves it as a {@linkplain Subscriber#isSecond second}. Safe from any thread. */
-    default boolean welcomesSecond() {
-        return false;
-    }
-
     /** Safe from any thread. */
     void cancel();
 }

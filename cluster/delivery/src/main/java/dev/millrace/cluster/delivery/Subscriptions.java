@@ -1,6 +1,7 @@
 package dev.millrace.cluster.delivery;
 
 import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.Headway;
 import dev.millrace.cluster.runtime.Listening;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
@@ -13,7 +14,6 @@ import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.LastEnds;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.QueryInfo;
-import dev.millrace.cluster.view.Races;
 import dev.millrace.cluster.view.Tick;
 import dev.millrace.engine.Lane;
 import dev.millrace.records.ErrorCode;
@@ -56,15 +56,14 @@ final class Subscriptions implements Ticks.Listener {
     private final Set<OpenSubscription> awaiting = new LinkedHashSet<>();
     private final Beats<OpenSubscription> beats;
     private final Listening listening;
-    private final Races races;
+    private final Headway headway;
     private final SubscribersHomes homes;
 
     /** Of users' subscriptions, as is the next. */
     private int userCount;
 
     private long trackCount;
-    private long firstsBegun;
-    private long secondsBegun;
+    private long usersBegun;
     private long lastTickTime = Long.MAX_VALUE;
     private boolean slow;
     private boolean shedding;
@@ -81,7 +80,7 @@ final class Subscriptions implements Ticks.Listener {
         following = new FollowingRoom(environment.memory());
         beats = new Beats<>(environment.loop(), environment.clock(), this::beat);
         listening = new Listening(environment.clock());
-        races = new Races(view.topology(), messenger.headway());
+        headway = messenger.headway();
         homes = new SubscribersHomes(environment, view);
     }
 
@@ -215,8 +214,7 @@ final class Subscriptions implements Ticks.Listener {
             awaiting.add(subscription);
         }
         count(subscription, 1);
-        firstsBegun += subscription.isForUser() && !subscription.isSecond() ? 1 : 0;
-        secondsBegun += subscription.isSecond() ? 1 : 0;
+        usersBegun += subscription.isForUser() ? 1 : 0;
         beats.add(subscription);
     }
 
@@ -346,17 +344,13 @@ final class Subscriptions implements Ticks.Listener {
         }
     }
 
-    /** The users' subscriptions that have begun here: ordinary ones, and second feeds. */
+    /** The users' subscriptions that have begun here. */
     StepCounts counts() {
-        return new StepCounts("deliver", firstsBegun, 0, secondsBegun);
+        return new StepCounts("deliver", usersBegun, 0, 0);
     }
 
     String homeOfSubscriber(int sentOn) {
-        return homes.choose(sentOn, userCount, takesSeconds());
-    }
-
-    boolean takesSeconds() {
-        return races.haveRoom() && !slow && !isRobbed() && isHalfEmpty();
+        return homes.choose(sentOn, userCount, headway.spareShare() >= 1 && !slow && !isRobbed() && isHalfEmpty());
     }
 
     private boolean isRobbed() {
@@ -364,12 +358,6 @@ final class Subscriptions implements Ticks.Listener {
         return self != null && view.isRobbed(self);
     }
 
-    static MillraceException noRoomForSeconds() {
-        return new MillraceException(
-                ErrorCode.OVERLOADED, "this node has no room for a second feed just now", RETRY_AFTER_MS);
-    }
-
-    /** Second feeds never take the room that a first might need. */
     private boolean isHalfEmpty() {
         return 2 * userCount <= Limits.SUBSCRIPTIONS_PER_NODE
                 && 2 * trackCount <= Limits.FOLLOWED_QUERIES_PER_NODE
@@ -383,9 +371,6 @@ final class Subscriptions implements Ticks.Listener {
             if (cutOff) {
                 subscription.fail(new MillraceException(
                         ErrorCode.UNAVAILABLE, "this node has had no tick for 2 s; resume on another node"));
-            } else if (subscription.isSecond()
-                    && !(races.areOn() && !isRobbed() && isHalfEmpty() && !subscription.isSlow())) {
-                subscription.fail(noRoomForSeconds());
             } else if (memory.isFull() && memory.usedBytes() > FEW_BYTES && subscription.isHoarding()) {
                 shed(subscription);
             } else {

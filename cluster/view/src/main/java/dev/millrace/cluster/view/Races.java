@@ -10,9 +10,4 @@ public record Races(Topology topology, Headway headway) {
     public boolean areOn() {
         return topology.isSpacious() && headway.hasSpareCpu();
     }
-
-    /** For a race that costs much for what it gains, or that should not have to end soon after it begins. */
-    public boolean haveRoom() {
-        return topology.isSpacious() && headway.spareShare() >= 1;
-    }
 }
