@@ -8,7 +8,6 @@ import dev.millrace.records.MillraceException;
 import dev.millrace.records.text.RecordFormat;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
-import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.util.AsciiString;
 import java.util.HashMap;
 import java.util.Map;
