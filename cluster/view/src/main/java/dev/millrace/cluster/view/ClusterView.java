@@ -92,6 +92,7 @@ public final class ClusterView {
 
     private final Int2LongOpenHashMap nextOffsets = new Int2LongOpenHashMap();
     private final Topology topology = new Topology(this);
+    private boolean isRestoring;
     private long tickIndex;
     private long time;
     private long layoutVersion;
@@ -581,7 +582,9 @@ public final class ClusterView {
 
     public void restore(Snapshot snapshot) {
         parts.forEach(ViewPart::clear);
+        isRestoring = true;
         snapshot.changes().forEach(this::apply);
+        isRestoring = false;
         definitions.forgetBefore(log.cut);
         nextOffsets.clear();
         int position = 0;
@@ -590,6 +593,11 @@ public final class ClusterView {
         }
         tickIndex = members.standingsSinceTick = snapshot.tickIndex();
         reach(snapshot.time());
+    }
+
+    /** A new spell may make old ones before this time be joined or forgotten. A snapshot's spells do not, since the cut was earlier when they came. */
+    long spellsNeededFrom() {
+        return isRestoring ? Long.MIN_VALUE : backfills().earliestCut();
     }
 
     private void reach(long newTime) {

@@ -184,7 +184,7 @@ public final class Spells {
         } else {
             to.add(spell);
         }
-        to.joinOldest(view.backfills().earliestCut(), KEPT_HOLDS);
+        to.joinOldest(view.spellsNeededFrom(), KEPT_HOLDS);
     }
 
     /** It goes by the mark's own time, so that a snapshot restores what the ticks made. */

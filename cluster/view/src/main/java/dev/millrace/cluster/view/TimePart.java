@@ -50,7 +50,7 @@ final class TimePart implements ViewPart {
     private void declareSpells(Cases<Change> changes) {
         changes.on(
                 Change.WatermarkHeld.class,
-                held -> spellsOf(held.streamId()).apply(held, view.backfills().earliestCut()));
+                held -> spellsOf(held.streamId()).apply(held, view.spellsNeededFrom()));
         changes.on(
                 Change.WindowsMarked.class,
                 marked -> spellsOf(marked.streamId()).apply(marked, view));
@@ -73,7 +73,7 @@ final class TimePart implements ViewPart {
         changes.on(
                 Change.DelaysLanded.class,
                 landed -> spellsOf(landed.streamId())
-                        .apply(landed, view.backfills().earliestCut()));
+                        .apply(landed, view.spellsNeededFrom()));
         changes.on(Change.SpellsChanged.class, all -> LikeSpells.unpack(all).forEach(view::apply));
         changes.ignore(Change.ProducersBehind.class);
         changes.ignore(Change.StreamRecalled.class);
