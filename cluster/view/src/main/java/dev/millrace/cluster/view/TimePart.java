@@ -48,9 +48,7 @@ final class TimePart implements ViewPart {
     }
 
     private void declareSpells(Cases<Change> changes) {
-        changes.on(
-                Change.WatermarkHeld.class,
-                held -> spellsOf(held.streamId()).apply(held, view.spellsNeededFrom()));
+        changes.on(Change.WatermarkHeld.class, held -> spellsOf(held.streamId()).apply(held, view.spellsNeededFrom()));
         changes.on(
                 Change.WindowsMarked.class,
                 marked -> spellsOf(marked.streamId()).apply(marked, view));
@@ -72,8 +70,7 @@ final class TimePart implements ViewPart {
         changes.on(Change.MoveHeldBack.class, move -> spellsOf(move.streamId()).apply(move));
         changes.on(
                 Change.DelaysLanded.class,
-                landed -> spellsOf(landed.streamId())
-                        .apply(landed, view.spellsNeededFrom()));
+                landed -> spellsOf(landed.streamId()).apply(landed, view.spellsNeededFrom()));
         changes.on(Change.SpellsChanged.class, all -> LikeSpells.unpack(all).forEach(view::apply));
         changes.ignore(Change.ProducersBehind.class);
         changes.ignore(Change.StreamRecalled.class);
