@@ -39,6 +39,8 @@ and one that passes its budget is cut short there and then. So nothing assumes w
 - that happened in the last minute of the log, to an epoch with at most twice its rows;
 - or the watermark stands still and the node's room is crowded.
 
+An alarm on records takes parts too, as [Y4](bugs/0.7.0-y4-one-request-stops-a-query.md) tells.
+
 **While a watermark waits** (`shards.Deferral`), parts alone free nothing. So a fork with over half its limit leaves the rest in the log, across epochs, and reads it when the watermark gets there. Late rows are
 always read in their own epoch, since their notices are dated by it. No checkpoint is taken meanwhile, so no format changed. After 10 s it reads all that fits in seven eighths of its limit. If rows are still unread after 25 s, it has the leader end the wait (`RowsOverdue`), and 15 s later it reads
 everything. Only what does not fit then stops the query. This replaces the refusals in a hold. The cut of a hold by its growth, with its marks, stays.
@@ -58,6 +60,5 @@ and `Log.tryJoinsOn`. `Decision.RowsAllowed` must stay readable for old logs.
 - Forks of one stream each read the log by themselves. One pass for all of them would serve Y1 too.
 - A fork finds out that it needs parts by failing, which costs one to three restarts from its checkpoint.
 - Windows on `accepted_at` and plain alerts are not divided, since nothing of theirs closes inside an epoch.
-- Nor is an alarm on records, though its state is small ([XY4](bugs/0.7.0-y4-one-request-stops-a-query.md)).
 - The cut of a hold by its growth still extrapolates one jump in size, so it may give up a source whose rows would have fitted.
 - Admission does not count what forks have yet to read.

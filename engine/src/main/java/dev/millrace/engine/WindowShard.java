@@ -176,6 +176,13 @@ public interface WindowShard {
     boolean closeBelow(long time, long bound);
 
     /**
+     * Gives alarms on records their rows before this place, which have all been merged, and frees those. It is for the tick that ends at this time,
+     * and the changes wait for the advance to it. They are the same as if every record had been merged first. Alarms that go in the other order keep
+     * their rows.
+     */
+    void judgeBefore(long time, RowPlace place);
+
+    /**
      * Takes in a partial of records that an earlier advance has left out. It has no late rows, and each of its queries is on measured time
      * and has yet to end.
      */

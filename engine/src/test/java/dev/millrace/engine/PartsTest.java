@@ -10,6 +10,7 @@ import dev.millrace.engine.time.Holds;
 import dev.millrace.records.Watermark;
 import dev.millrace.sql.plan.AlarmAction;
 import dev.millrace.sql.plan.Literals;
+import dev.millrace.sql.plan.QueryPlan;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -21,6 +22,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Steps that are worked in parts give what whole steps give, and hold far less. */
@@ -41,11 +43,18 @@ final class PartsTest {
                     + " PATTERN (A B) DEFINE A AS v < 100, B AS v > 800)",
             "ON TUMBLE(s, ts, INTERVAL '1' SECOND) PER k RAISE WHEN AVG(v) > 500 FOR 2 SECONDS");
 
+    private static final List<String> ON_RECORDS = List.of(
+            "ON s PER k RAISE WHEN v > 600 FOR 100 MILLISECONDS CLEAR WHEN v < 100",
+            "ON s PER k WHERE k <> 3 RAISE WHEN v > 990",
+            "ON s PER k TIMED BY accepted_at RAISE WHEN v > 990 CLEAR WHEN v < 5",
+            "ON s PER k TIMED BY ts RAISE WHEN SILENT FOR 200 MILLISECONDS",
+            "ON s PER v RAISE WHEN SILENT FOR 2 SECONDS");
+
     /** What the ticks of one step bring. */
     private record Step(long end, List<LoggedRows> batches, List<Consumer<WindowShard>> changes, boolean hasLoss) {}
 
     static Stream<Integer> seeds() {
-        return IntStream.range(0, 20 * QUERIES.size()).boxed();
+        return IntStream.range(0, 20 * (QUERIES.size() + ON_RECORDS.size())).boxed();
     }
 
     @ParameterizedTest
@@ -54,14 +63,15 @@ final class PartsTest {
         Random random = new Random(seed);
         random.nextInt();
         TestStream stream = streamOn(random.nextBoolean() ? "ts" : "accepted_at");
-        RegisteredQuery query = stream.lowestOf(0, START, QUERIES.get(seed % QUERIES.size()));
+        List<String> texts = seed < 20 * QUERIES.size() ? QUERIES : ON_RECORDS;
+        RegisteredQuery query = stream.lowestOf(0, START, texts.get(seed % texts.size()));
         List<Step> steps = randomSteps(stream, query, random);
         Run whole = new Run(query);
         Run inParts = new Run(query);
 
         for (Step step : steps) {
             whole.takeWhole(step);
-            inParts.takeInParts(step, step.end < steps.get(steps.size() - 1).end && random.nextInt(4) > 0);
+            inParts.takeInParts(step, step.end < steps.get(steps.size() - 1).end && random.nextInt(4) > 0 && query.lane().hasWindows());
 
             assertThat(inParts.given).as("by %d", step.end - START).isEqualTo(whole.given);
         }
@@ -97,6 +107,32 @@ final class PartsTest {
                 Collections.shuffle(rows, new Random(1));
             }
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"ts, 10", "ts, 0", "accepted_at, 10"})
+    void anAlarmOnRecordsKeepsOnlyAFractionOfItsTick(String time, long stepMs) {
+        TestStream stream = streamOn("ts");
+        RegisteredQuery query =
+                stream.lowestOf(0, START, "ON s PER k TIMED BY " + time + " RAISE WHEN v % 997 = 0 REPORT v");
+        List<Object[]> rows = new ArrayList<>();
+        for (long row = 0; row < 100_000; row++) {
+            rows.add(new Object[] {START - 1_000_000 + row * stepMs, row % 20, row});
+        }
+        Collections.shuffle(rows, new Random(1));
+        Step step = new Step(
+                query.lane().epochEnd(START),
+                List.of(new LoggedRows(0, stream.schema(), START, 0, stream.encode(rows), new int[0], 0)),
+                List.of(),
+                false);
+        Run whole = new Run(query);
+        Run inParts = new Run(query);
+
+        whole.takeWhole(step);
+        inParts.takeInParts(step, false);
+
+        assertThat(inParts.given).isEqualTo(whole.given).isNotEmpty();
+        assertThat(inParts.mostBytes).isLessThan(whole.mostBytes / 10);
     }
 
     private static TestStream streamOn(String followed) {
@@ -195,12 +231,15 @@ final class PartsTest {
         long mostBytes;
 
         private final Lane lane;
+        private final boolean goesByStamp;
         private final MegaGraph graph = Engine.newGraph(1);
         private final WindowShard shard;
         private final PartFolder folder;
 
         Run(RegisteredQuery query) {
             lane = query.lane();
+            goesByStamp = lane.hasWindows()
+                    || ((QueryPlan.Alarm) query.wholePlan()).rule().measured() != null;
             shard = Engine.newShard(lane);
             folder = new PartFolder(graph, lane, KeyRange.ALL, 3 * SPAN_BYTES, Long.MAX_VALUE / 4);
             unread.limitSpansTo(SPAN_BYTES);
@@ -222,7 +261,7 @@ final class PartsTest {
         void takeInParts(Step step, boolean mayLeave) {
             step.changes.forEach(change -> change.accept(shard));
             if (!step.batches.isEmpty()) {
-                unread.beginEpoch(shard, step.end);
+                unread.beginEpoch(shard, step.end, goesByStamp);
             }
             for (LoggedRows batch : step.batches) {
                 List<UnreadRows.Batch> run = List.of(new UnreadRows.Batch(batch, Tables.NONE));

@@ -10,6 +10,7 @@ import dev.millrace.engine.Outgrowth;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.RaisedNow;
 import dev.millrace.engine.RegisteredQuery;
+import dev.millrace.engine.RowPlace;
 import dev.millrace.engine.ResultBlock;
 import dev.millrace.engine.Twin;
 import dev.millrace.engine.WindowShard;
@@ -346,6 +347,13 @@ public final class TwoClockShard implements WindowShard {
             carryOutOrdersThrough(edge);
         }
         return closeStreamsBelow(time, bound);
+    }
+
+    @Override
+    public void judgeBefore(long time, RowPlace place) {
+        if (!lane.hasWindows()) {
+            onArrival.judgeBefore(time, place);
+        }
     }
 
     private boolean closeStreamsBelow(long time, long bound) {

@@ -18,10 +18,10 @@ final class Section {
     final int batch;
 
     final int rowCount;
+    final long firstOffset;
 
     private final int firstByte;
     private final int byteCount;
-    private final long firstOffset;
     private final int[] skipped;
     private long firstTurn = Long.MAX_VALUE;
     private long lastTurn = Part.FIRST_TURN;
@@ -35,11 +35,13 @@ final class Section {
         rowCount = rows.rowCount();
     }
 
-    /** Cuts up the batch at this place, and adds its rows to the sample. */
-    static List<Section> allOf(int batch, LoggedRows logged, TurnSample sample) {
-        Watermark rule = Objects.requireNonNull(logged.schema().watermark());
+    /** Cuts up the batch at this place, and adds its rows to the sample. Unless they go by stamp, all have the first turn. */
+    static List<Section> allOf(int batch, LoggedRows logged, boolean goesByStamp, TurnSample sample) {
+        Watermark rule = goesByStamp ? Objects.requireNonNull(logged.schema().watermark()) : null;
         boolean[] wanted = new boolean[logged.schema().columns().size()];
-        wanted[rule.column()] = true;
+        if (rule != null) {
+            wanted[rule.column()] = true;
+        }
         RowsReader reader = new RowsReader(logged.schema().types());
         ColumnBatch block = new ColumnBatch(
                 logged.schema().types(), Math.min(RowsReader.countRows(logged.rows()), ColumnBatch.MAX_ROWS));
@@ -87,7 +89,7 @@ final class Section {
                 logged.rows().slice(firstByte, byteCount),
                 skipped,
                 logged.watermark(),
-                new Part(fromRow, untilRow, firstTurn, untilTurn));
+                new Part(fromRow, untilRow, firstTurn, lastTurn == Part.FIRST_TURN ? Long.MAX_VALUE : untilTurn));
     }
 
     private int countedRows() {

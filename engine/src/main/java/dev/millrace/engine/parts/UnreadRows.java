@@ -1,10 +1,12 @@
 package dev.millrace.engine.parts;
 
 import dev.millrace.engine.LoggedRows;
+import dev.millrace.engine.RowPlace;
 import dev.millrace.engine.WindowShard;
 import dev.millrace.engine.table.Tables;
 import dev.millrace.records.wire.Bytes;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +33,9 @@ public final class UnreadRows<R> {
     /** Rows before this turn may be late, and must be counted in their own epoch. */
     private long owedUntil;
 
+    private boolean goesByStamp = true;
     private long spanBytes;
+    private long spanFrom;
     private long spanRows = LEAST_SPAN_ROWS;
     private long spanUntil = NO_SPAN;
     /** Where the span ends if it proves too costly, and what the shard held as it began. */
@@ -44,8 +48,13 @@ public final class UnreadRows<R> {
         spanBytes = bytes;
     }
 
-    /** Comes before an epoch's runs are added. The shard has advanced past every earlier epoch with records. */
-    public void beginEpoch(WindowShard shard, long epochEnd) {
+    /**
+     * Comes before an epoch's runs are added. The shard has advanced past every earlier epoch with records.
+     *
+     * @param byStamp if not, the rows are read in the order of their offsets, and none may be left unread
+     */
+    public void beginEpoch(WindowShard shard, long epochEnd, boolean byStamp) {
+        goesByStamp = byStamp;
         shard.merge(epochEnd, Bytes.EMPTY);
         sample.forgetBelow(firstTurn());
         owedUntil = 0;
@@ -55,7 +64,7 @@ public final class UnreadRows<R> {
         List<Section> sections = new ArrayList<>();
         for (int place = 0; place < batches.size(); place++) {
             LoggedRows rows = batches.get(place).rows();
-            sections.addAll(Section.allOf(place, rows, sample));
+            sections.addAll(Section.allOf(place, rows, goesByStamp, sample));
             owedUntil = Math.max(owedUntil, rows.watermark());
         }
         if (!sections.isEmpty()) {
@@ -81,6 +90,8 @@ public final class UnreadRows<R> {
         if (runs.isEmpty() || (shard.closeBelow(time, first) && mayLeave && first >= owedUntil)) {
             return null;
         }
+        judgeWhatIsRead(shard, time);
+        spanFrom = first;
         spanUntil = sample.turnAfter(first, spanRows);
         shortUntil = sample.turnAfter(first, LEAST_SPAN_ROWS);
         bytesBefore = shard.retainedBytes();
@@ -96,6 +107,9 @@ public final class UnreadRows<R> {
                 section.onReadUntil(spanUntil);
                 if (shard.retainedBytes() - bytesBefore > spanBytes) {
                     spanUntil = shortUntil;
+                    if (spanUntil == spanFrom + 1) {
+                        judgeWhatIsRead(shard, time);
+                    }
                 }
             }
         }
@@ -103,6 +117,16 @@ public final class UnreadRows<R> {
         if (sections.isEmpty()) {
             runs.remove(run);
         }
+    }
+
+    /** Rows that share a turn may be too many for any span, so they are judged as far as their offsets have been read. */
+    private void judgeWhatIsRead(WindowShard shard, long time) {
+        runs.values().stream()
+                .flatMap(List::stream)
+                .filter(section -> !section.isRead())
+                .min(Comparator.comparingLong(Section::firstUnreadTurn).thenComparingLong(section -> section.firstOffset))
+                .ifPresent(next ->
+                        shard.judgeBefore(time, new RowPlace(goesByStamp, next.firstUnreadTurn(), next.firstOffset)));
     }
 
     public boolean isEmpty() {

@@ -1,12 +1,17 @@
 package dev.millrace.engine.window;
 
 import dev.millrace.engine.KeyRange;
+import dev.millrace.engine.RowPlace;
 import dev.millrace.engine.sharing.FoldIdentity;
 import dev.millrace.records.Invariants;
+import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
 
 /** The rows that a fold with no window has had in the current millisecond, for its alerts and alarms. */
 final class AlertState extends FoldState {
@@ -49,6 +54,36 @@ final class AlertState extends FoldState {
         }
         rows.clear();
         return false;
+    }
+
+    /** See {@link dev.millrace.engine.WindowShard#judgeBefore}. An alert needs all its rows at once. */
+    void judgeBefore(long end, RowPlace place, Results results) {
+        List<@Nullable StandingAlarm> readers = queries.stream()
+                .filter(query -> !query.stopped && query.nextEnd == end && end <= query.endsAt)
+                .map(query -> query.alarm)
+                .toList();
+        if (readers.isEmpty()
+                || readers.stream()
+                        .anyMatch(alarm -> alarm == null || alarm.stampColumn.isPresent() != place.goesByStamp())) {
+            return;
+        }
+        OptionalInt stampColumn = Objects.requireNonNull(readers.get(0)).stampColumn;
+        ByteWriter before = new ByteWriter();
+        ByteWriter after = new ByteWriter();
+        for (Bytes body : bodies) {
+            for (ByteReader in = new ByteReader(body); in.remaining() > 0; ) {
+                long offset = in.getUnsigned();
+                Bytes values = in.getBytes();
+                long stamp = stampColumn.isPresent() ? TickRows.timeIn(values, stampColumn.getAsInt()) : 0;
+                (place.isAfter(stamp, offset) ? before : after).putUnsigned(offset).putBytes(values);
+            }
+        }
+        bodies.clear();
+        bodies.add(after.view());
+        bodyBytes = after.size();
+        results.tickRows.sort(List.of(before.view()));
+        results.alarms.takeRecords(queries, end, results.tickRows);
+        results.tickRows.clear();
     }
 
     @Override

@@ -154,6 +154,13 @@ final class Merging {
         return others;
     }
 
+    /** For a tick that comes in parts. Whether a row changes nothing is not known until the earlier ones have come. */
+    void holdNoMore() {
+        if (quietAlarms != null) {
+            quietAlarms.interrupt(epochStart, this::mergeHeld);
+        }
+    }
+
     private void endTick() {
         if (quietAlarms != null) {
             quietAlarms.endTick(this::mergeHeld);

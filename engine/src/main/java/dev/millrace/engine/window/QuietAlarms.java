@@ -149,8 +149,7 @@ final class QuietAlarms {
 
     /** Comes before a fold's queries change. What is held of the tick goes the long way. */
     void unwatch(FoldState fold, Consumer<PartialEntry> longWay) {
-        interruptedAt = tick;
-        endTick(longWay);
+        interrupt(tick, longWay);
         Watch watch = fold.queries.isEmpty() ? null : byQuery.get(fold.queries.get(0).id);
         if (watch != null) {
             fold.queries.forEach(query -> byQuery.remove(query.id));
@@ -160,6 +159,12 @@ final class QuietAlarms {
                 batches.remove(watch.screen.shape.readings.types());
             }
         }
+    }
+
+    /** All of this tick's entries go the long way, with those that are held. */
+    void interrupt(long ofTick, Consumer<PartialEntry> longWay) {
+        interruptedAt = ofTick;
+        endTick(longWay);
     }
 
     /** Moves the entries that it does not take to the front, and returns their number. {@link #endTick} comes between those of two ticks. */

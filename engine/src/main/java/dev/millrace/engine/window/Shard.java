@@ -8,6 +8,7 @@ import dev.millrace.engine.Lookup;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.RaisedNow;
 import dev.millrace.engine.RegisteredQuery;
+import dev.millrace.engine.RowPlace;
 import dev.millrace.engine.ResultBlock;
 import dev.millrace.engine.WindowShard;
 import dev.millrace.engine.alarm.CloseTimes;
@@ -285,6 +286,27 @@ public final class Shard {
         mergedEpochEnd = closedThrough + 1;
         merging.beginEpoch(paneEnd - 1);
         merging.merge(partial);
+    }
+
+    /** See {@link WindowShard#judgeBefore}. */
+    public void judgeBefore(long end, RowPlace place) {
+        merging.holdNoMore();
+        results.alarms.outages.passTime(end);
+        List<FoldState> all = queries.values().stream()
+                .filter(query -> !query.shed && query.nextEnd == end)
+                .map(query -> query.fold)
+                .distinct()
+                .toList();
+        for (FoldState fold : all) {
+            if (fold instanceof AlertState rows && fold.scheduledCount > 0) {
+                room.takeInHand(fold.queries.get(0).id);
+                rows.judgeBefore(end, place, results);
+                room.putDown();
+                fold.recount(room);
+                room.check();
+                fold.giveUpIfItLacksRows(room);
+            }
+        }
     }
 
     public WindowGrid gridOf(long queryId) {

@@ -42,16 +42,20 @@ final class TickRows {
         long[] times = new long[count()];
         boolean rising = true;
         for (int row = 0; row < times.length; row++) {
-            ByteReader in = new ByteReader(valuesOf(row));
-            for (int skipped = 0; skipped < column; skipped++) {
-                ResultValues.read(in);
-            }
-            times[row] = in.getByte() == ResultValues.INTEGER ? in.getSigned() : Long.MIN_VALUE;
+            times[row] = timeIn(valuesOf(row), column);
             rising &= row == 0 || times[row] >= times[row - 1];
         }
         if (!rising) {
             LongArrays.quickSort(times, places.elements(), 0, times.length);
         }
+    }
+
+    static long timeIn(Bytes values, int column) {
+        ByteReader in = new ByteReader(values);
+        for (int skipped = 0; skipped < column; skipped++) {
+            ResultValues.skip(in);
+        }
+        return in.getByte() == ResultValues.INTEGER ? in.getSigned() : Long.MIN_VALUE;
     }
 
     int bytes() {

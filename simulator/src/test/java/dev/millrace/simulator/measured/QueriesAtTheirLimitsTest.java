@@ -14,6 +14,8 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Queries on measured time whose own state is small. */
 final class QueriesAtTheirLimitsTest {
@@ -35,16 +37,37 @@ final class QueriesAtTheirLimitsTest {
                 .noneMatch(stay -> stay.shard().isForked());
     }
 
-    @KnownBug(value = "XY4", shows = "stopped by one request")
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            RAISE WHEN w < 0 FOR 15 SECONDS REPORT w      | 2 | 0
+            TIMED BY accepted_at RAISE WHEN w < 0         | 2 | 0
+            RAISE WHEN SILENT FOR 10 SECONDS              | 100 | 0
+            RAISE WHEN w < 0; CREATE ALARM r ON s PER meter TIMED BY accepted_at RAISE WHEN w < 1 | 2 | 2
+            """)
+    void oneRequestOfHistoryStopsNoAlarmOnRecords(String rule, int raised, int raisedBeside) {
+        begin("ALARM q ON s PER meter " + rule);
+        long first = desk.now() - 86_400_000;
+
+        // Meters 0 and 1 end low, and meter 2 is low only for a while.
+        send(200_000, row -> first + row / 100 * 1000L + "," + row % 100 + (row % 100 < (row < 150_000 ? 3 : 2) ? ",-1" : ",7"));
+        desk.world.runFor(30_000);
+
+        assertThat(desk.status().stoppedQueries()).as("stopped by one request").isEmpty();
+        assertThat(desk.raised("q").get(0).keys().rowCount()).isEqualTo(raised);
+        if (raisedBeside > 0) {
+            assertThat(desk.raised("r").get(0).keys().rowCount()).isEqualTo(raisedBeside);
+        }
+    }
+
     @Test
-    void oneRequestOfHistoryStopsNoAlarmOnRecords() {
-        begin("ALARM q ON s PER meter RAISE WHEN w < 0 FOR 15 SECONDS REPORT w");
+    void norDoesItStopALookupOfLatestRows() {
+        begin("QUERY q AS SELECT DISTINCT ON (meter) meter, ts, w FROM s ORDER BY meter, ts DESC");
         long first = desk.now() - 86_400_000;
 
         send(200_000, row -> first + row / 100 * 1000L + "," + row % 100 + ",7");
         desk.world.runFor(20_000);
 
-        assertThat(desk.status().stoppedQueries()).as("stopped by one request").isEmpty();
+        assertThat(desk.status().stoppedQueries()).isEmpty();
     }
 
     @KnownBug(value = "XY8", shows = "stopped by its sessions")

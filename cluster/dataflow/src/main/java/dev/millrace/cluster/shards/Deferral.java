@@ -48,6 +48,7 @@ final class Deferral {
     /** Whether an epoch that may add so much should be read in parts, since rows are piling up and the node's room is getting short. */
     boolean isCalledFor(long time, long heldBytes, long growthBytes) {
         return shard.isForked()
+                && shard.lane().hasWindows()
                 && heldBytes + growthBytes > leastLargeBytes()
                 && isCrowdedBy(context.growingBytes().get() + growthBytes)
                 && DivisibleSteps.areIn(shard, view)

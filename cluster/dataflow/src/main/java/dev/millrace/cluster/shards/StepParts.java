@@ -1,6 +1,7 @@
 package dev.millrace.cluster.shards;
 
 import dev.millrace.cluster.coverage.BatchRef;
+import dev.millrace.cluster.coverage.DivisibleSteps;
 import dev.millrace.cluster.fold.LoadedBatch;
 import dev.millrace.cluster.fold.Tenure;
 import dev.millrace.cluster.log.batches.BatchSource;
@@ -104,7 +105,8 @@ final class StepParts {
         onLacksRows = lacksRows;
         onSurveyed = surveyed;
         BatchRef.inRunsOf(ROWS_IN_A_RUN, batches).forEach(run -> unsurveyed.add(new Run(run)));
-        windows.change(engine -> unread.beginEpoch(engine, epochEnd));
+        boolean byStamp = DivisibleSteps.goByStamp(shard, view);
+        windows.change(engine -> unread.beginEpoch(engine, epochEnd, byStamp));
     }
 
     /** Begins a step past time with no records, in which the watermark may reach rows that were left unread. */
