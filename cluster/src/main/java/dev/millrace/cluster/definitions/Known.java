@@ -54,7 +54,6 @@ final class Known implements Cohorts {
     private boolean readCohorts;
     private boolean readStreams;
     private boolean readQueries;
-    private boolean lackedEdition;
 
     /** @param occasion tells this request from every other */
     Known(ClusterView view, String occasion) {
@@ -305,15 +304,8 @@ final class Known implements Cohorts {
         return lives.isEmpty() ? null : lives.get(lives.size() - 1);
     }
 
-    /** For a refusal that rests on it. A view that is old, or still empty, may lack an edition that the cluster has. */
-    boolean lacks(Edition edition) {
-        boolean lacks = level < edition.level();
-        lackedEdition |= lacks;
-        return lacks;
-    }
-
     boolean wasRead() {
-        return readStreams || readQueries || lackedEdition;
+        return readStreams || readQueries;
     }
 
     boolean isStillSo(ClusterView view) {

@@ -21,9 +21,7 @@ import dev.millrace.cluster.view.Role;
 import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.engine.table.Table;
-import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.rules.Level7;
-import dev.millrace.engine.time.rules.Level8;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
 import dev.millrace.records.MillraceException;
@@ -33,9 +31,7 @@ import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.Inquiry;
 import dev.millrace.sql.SqlCompiler;
 import dev.millrace.sql.Statement;
-import dev.millrace.sql.plan.AlarmPattern;
 import dev.millrace.sql.plan.Notices;
-import dev.millrace.sql.plan.SinkTarget;
 import dev.millrace.sql.syntax.RuleSet;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -189,9 +185,7 @@ public final class SqlRequests {
             if (statements.stream()
                     .anyMatch(each -> each instanceof Statement.CreateSink || each instanceof Statement.OrderSink)) {
                 request.caller().require(Role.ADMIN);
-                statements.forEach(each -> checkHiddenPath(each, known));
             }
-            statements.forEach(each -> checkNinthEdition(each, known));
         } catch (MillraceException error) {
             if (request.number() != null && known.wasRead() && request.caller().has(Role.DEFINE)) {
                 return () -> refuseForGood(request, error, viewIsFresh);
@@ -264,47 +258,6 @@ public final class SqlRequests {
                 refusal -> refuseForGood(request, refusal, true),
                 () -> compile(request, true),
                 fail);
-    }
-
-    /** A voter of the seventh edition would store the word in place of the path. */
-    private static void checkHiddenPath(Statement statement, Known known) {
-        if (statement instanceof Statement.CreateSink create
-                && create.target().lacksPath()
-                && known.level()
-                        < Level8.REPLACED_SINKS_KEEP_THEIR_SECRETS.edition().level()) {
-            throw new MillraceException(
-                    ErrorCode.BAD_SQL,
-                    "line " + create.line() + ": write out the path of sink "
-                            + create.name().written() + ", or run 'millrace upgrade finalize' first");
-        }
-    }
-
-    private static void checkNinthEdition(Statement statement, Known known) {
-        String feature = newInNinthEdition(statement);
-        if (feature != null && known.lacks(Edition.NINTH)) {
-            throw new MillraceException(
-                    ErrorCode.BAD_SQL,
-                    "line " + statement.line() + ": " + feature + " needs 'millrace upgrade finalize' first");
-        }
-    }
-
-    /** What it has that a node of the eighth edition would misread, if anything. */
-    private static @Nullable String newInNinthEdition(Statement statement) {
-        if (statement instanceof Statement.Guarded guarded) {
-            return newInNinthEdition(guarded.statement());
-        } else if (WrittenRows.replacementIn(statement) != null) {
-            return "replacing a table's rows";
-        } else if (statement instanceof Statement.AlterStream alter) {
-            return alter.before().isTable() ? "ALTER TABLE" : null;
-        } else if (statement instanceof Statement.CreateSink create) {
-            return AlarmPattern.in(create.query()).isPresent()
-                    ? "a sink of many alarms"
-                    : create.target().minFiringMs() != SinkTarget.DEFAULT_MIN_FIRING_MS ? "min_firing" : null;
-        }
-        return statement instanceof Statement.CreateQuery query
-                        && !query.labels().isEmpty()
-                ? "the option labels"
-                : null;
     }
 
     private WorkQueue queueOf(Request request) {

@@ -121,7 +121,7 @@ public final class AlarmFit {
     }
 
     /** Whether it has a hold that only rows can keep up, so that each window without one would break it. */
-    public boolean needsRowsToHold() {
+    private boolean needsRowsToHold() {
         return triggers()
                 .anyMatch(trigger -> trigger.holdMs() > 0 && (!emptyMayMeet(trigger) || isEmptyInDoubt(trigger)));
     }

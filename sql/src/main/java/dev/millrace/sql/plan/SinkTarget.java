@@ -92,10 +92,6 @@ public record SinkTarget(
         return address().replaceFirst(ALERTS_PATH + "(?=\\?|$)", "/api/v2/status");
     }
 
-    public boolean lacksPath() {
-        return address().equals(origin() + "/" + HIDDEN);
-    }
-
     private String origin() {
         Matcher found = ORIGIN.matcher(url);
         return found.lookingAt() ? found.group() : "";

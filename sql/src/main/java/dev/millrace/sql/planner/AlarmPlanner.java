@@ -112,10 +112,6 @@ final class AlarmPlanner {
         AlarmRule rule = plan.rule();
         if (letsRowsStand() && (onRows || fit.letsAggregatesStand())) {
             rule = new AlarmRule.OnRows((AlarmRule.OnCondition) rule, stampColumn);
-        } else if (readsRecords() && onRows && fit.needsRowsToHold()) {
-            throw SqlErrors.bad(
-                    alarm.raise.start,
-                    "FOR over rows that come at any time needs level 9; run 'millrace upgrade finalize' first");
         } else if (windowed && (read != null || series() != null) && budget.level() >= Cohorts.TENTH) {
             rule = fit.ruleOnResults();
         }
