@@ -15,6 +15,7 @@
 
 **Fix.** `TableLimits` finds those extremes, and only the presumed ranges use it. So such a raise is marked, and certain verdicts are as they were.
 
-**Limit.** It sees only the alarm's own window. If a query under the alarm takes both aggregates by such a key, the verdict is still held back.
+**Under a query.** The first fix saw only the alarm's own window, so `kw > rating` over a query that took both aggregates was still held back. Being a table's extreme is now a way of leaning, `TABLE_MAX` or `TABLE_MIN`, which goes up through the layers.
+A `HAVING SUM(kw) > MAX(rating)` under the alarm still holds it back in its first window.
 
-**Test.** `IncompleteWindowTest.aTablesLimitOnTheReadingsIsPresumedToStayUnderAnyKey`.
+**Tests.** `IncompleteWindowTest.aTablesLimitOnTheReadingsIsPresumedToStayUnderAnyKey` and `NewAlarmsTest.aTablesLimitIsPresumedToStayInAQueryUnderTheAlarm`.

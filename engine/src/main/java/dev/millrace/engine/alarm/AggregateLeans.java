@@ -68,6 +68,9 @@ final class AggregateLeans {
                 return argument.or(FIXED);
             }
         }
+        if (argument.isExact() && TableLimits.isOfTables(aggregate)) {
+            return new Lean(kind == Aggregate.Kind.MAX ? Lean.Way.TABLE_MAX : Lean.Way.TABLE_MIN, false);
+        }
         return kind == Aggregate.Kind.MAX && argument.way().grows() ? argument : argument.under(kind);
     }
 

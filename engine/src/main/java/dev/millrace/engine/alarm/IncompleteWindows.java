@@ -16,7 +16,6 @@ final class IncompleteWindows {
     private final AlarmRule.OnCondition rule;
     private final @Nullable FollowedTables tables;
     private final Judge judge;
-    private final TableLimits limits;
 
     /** What its partial windows hold. */
     private PartialRows input = PartialRows.EXACT;
@@ -31,7 +30,6 @@ final class IncompleteWindows {
         this.tables = tables;
         this.judge = judge;
         rule = (AlarmRule.OnCondition) plan.rule().plain();
-        limits = new TableLimits(plan.source());
     }
 
     void readPartialRows(PartialRows rows) {
@@ -56,7 +54,7 @@ final class IncompleteWindows {
         }
         Expr change = awaitedBy(state, rule);
         MissingRows missing = new MissingRows(
-                readingsOfWindow, limits, awaited ? change : unless(change, Literals.TRUE), readings, row, judge);
+                readingsOfWindow, awaited ? change : unless(change, Literals.TRUE), readings, row, judge);
         // A key clears only if all its rows would, and some may be missing.
         boolean needsAllRows = plan.judgesRows() && state.isRaised();
         if (!surplus && !needsAllRows && missing.cannotUndoIt()) {

@@ -24,7 +24,19 @@ public record Lean(Way way, boolean isSampled) {
         /** The same, but it counts values or groups, to which they may add nothing though they add to every sum. */
         GROUPS,
         /** They are presumed to leave it as it is, even if it is NULL. */
-        FIXED;
+        FIXED,
+        /** As MAX and MIN, of a table's values. Where one is compared with readings, it is a limit and is presumed to stay. */
+        TABLE_MAX,
+        TABLE_MIN;
+
+        /** The same, whatever its values come of. */
+        Way plain() {
+            return this == TABLE_MAX ? MAX : this == TABLE_MIN ? MIN : this;
+        }
+
+        boolean isOfTables() {
+            return this != plain();
+        }
 
         boolean grows() {
             return this == SUM || this == COUNT || this == GROUPS;
@@ -53,6 +65,8 @@ public record Lean(Way way, boolean isSampled) {
             return isExact() ? other.way : way;
         } else if (way.stays() || other.way.stays()) {
             return !way.stays() ? way : other.way.stays() ? Way.NONE : other.way;
+        } else if (way.plain() == other.way.plain()) {
+            return way.plain();
         } else if (way.grows() && other.way.grows()) {
             return way == Way.SUM || other.way == Way.SUM ? Way.SUM : Way.COUNT;
         }
@@ -66,8 +80,8 @@ public record Lean(Way way, boolean isSampled) {
             case COUNT_DISTINCT -> isExact() ? new Lean(Way.SUM, false) : ANY;
             case SUM -> or(new Lean(Way.SUM, false));
             // The greatest of some sums grows as they do.
-            case MAX -> way == Way.SUM ? this : or(new Lean(Way.MAX, false));
-            case MIN -> or(new Lean(Way.MIN, false));
+            case MAX -> way == Way.SUM || way == Way.TABLE_MAX ? this : or(new Lean(Way.MAX, false));
+            case MIN -> way == Way.TABLE_MIN ? this : or(new Lean(Way.MIN, false));
             default -> sampled();
         };
     }

@@ -163,12 +163,12 @@ public record Leans(boolean areReal, List<Lean> columns) {
         Lean left = of(call.operands().get(0));
         return !left.isSampled()
                 && (isAbove
-                        ? left.way() == Lean.Way.MAX
+                        ? left.way().plain() == Lean.Way.MAX
                                 || (left.way() == Lean.Way.SUM
                                         ? presumesSigns
                                                 && numberIn(call.operands().get(1)) >= 0
                                         : left.way().grows())
-                        : left.way() == Lean.Way.MIN);
+                        : left.way().plain() == Lean.Way.MIN);
     }
 
     /** NaN unless it is a literal number. */

@@ -34,7 +34,6 @@ final class MissingRows {
     private static final Interval CONCEIVABLE = new Interval(1, 0x1p40);
 
     private final PartialRows rows;
-    private final TableLimits limits;
     private final Expr condition;
     private final Readings readings;
     private final int row;
@@ -46,9 +45,8 @@ final class MissingRows {
     private final Map<Expr.Input, Expr> values = new LinkedHashMap<>();
 
     /** It leaves faults with the judge, which belong to no record. */
-    MissingRows(PartialRows rows, TableLimits limits, Expr condition, Readings readings, int row, Judge judge) {
+    MissingRows(PartialRows rows, Expr condition, Readings readings, int row, Judge judge) {
         this.rows = rows;
-        this.limits = limits;
         this.condition = condition;
         this.readings = readings;
         this.row = row;
@@ -86,8 +84,8 @@ final class MissingRows {
             case COUNT, GROUPS ->
                 Range.multiples(hasNothing(column) ? new Interval(0, 1) : numberOf(column), CONCEIVABLE, column.type())
                         .unscaled();
-            case MAX -> Range.atLeast(value);
-            case MIN -> Range.atMost(value);
+            case MAX, TABLE_MAX -> Range.atLeast(value);
+            case MIN, TABLE_MIN -> Range.atMost(value);
             case NONE, SUM, FIXED, ANY -> anything(column);
         };
     }
@@ -100,7 +98,7 @@ final class MissingRows {
     /** An extreme that moves away from zero can be the factor instead, which bounds a ratio such as {@code (MAX(v) - MIN(v)) / MAX(v)}. */
     private boolean holdsAlong(Expr.Input extreme, Function<Expr.Input, Range> ranges) {
         double number = Leans.numberIn(valueOf(extreme));
-        Lean.Way way = leanOf(extreme).way();
+        Lean.Way way = leanOf(extreme).way().plain();
         boolean swells = way == Lean.Way.MAX ? number > 0 : way == Lean.Way.MIN && number < 0;
         if (!swells || extreme.type() == ColumnType.BOOLEAN || Collections.frequency(places, extreme) < 2) {
             return false;
@@ -117,13 +115,13 @@ final class MissingRows {
         return switch (lean.way()) {
             case NONE -> isNull && lean.isSampled() ? anything(column) : Range.of(value);
             case FIXED -> Range.of(value);
-            case MAX, MIN -> {
-                if (limits.isLimitIn(condition, column)) {
+            case MAX, MIN, TABLE_MAX, TABLE_MIN -> {
+                if (TableLimits.isLimitIn(condition, column, rows.leans())) {
                     yield Range.of(value);
                 }
                 yield isNull
                         ? anything(column)
-                        : lean.way() == Lean.Way.MAX ? Range.atLeast(value) : Range.atMost(value);
+                        : lean.way().plain() == Lean.Way.MAX ? Range.atLeast(value) : Range.atMost(value);
             }
             case SUM, COUNT, GROUPS -> {
                 Range grown = grown(column, growth, factor);

@@ -74,8 +74,8 @@ final class WindowReading {
         parts = leans.columns().stream()
                 .map(lean -> switch (lean.way()) {
                     case SUM, COUNT, GROUPS -> Part.SUM;
-                    case MAX -> Part.MAX;
-                    case MIN -> Part.MIN;
+                    case MAX, TABLE_MAX -> Part.MAX;
+                    case MIN, TABLE_MIN -> Part.MIN;
                     case NONE, FIXED, ANY -> Part.OTHER;
                 })
                 .toList();
