@@ -16,7 +16,9 @@ public record Part(int fromRow, int untilRow, long fromTurn, long untilTurn) {
 
     /** The row's stamp, unless it has none or would be late under any watermark. */
     public static long turnOf(@Nullable Watermark rule, ColumnBatch rows, int row, long acceptedAt) {
-        return rule == null || rule.isLate(rows, row, acceptedAt, 0) ? FIRST_TURN : rows.column(rule.column()).longs[row];
+        return rule == null || rule.isLate(rows, row, acceptedAt, 0)
+                ? FIRST_TURN
+                : rows.column(rule.column()).longs[row];
     }
 
     public boolean has(int row, long turn) {

@@ -71,7 +71,11 @@ final class PartsTest {
 
         for (Step step : steps) {
             whole.takeWhole(step);
-            inParts.takeInParts(step, step.end < steps.get(steps.size() - 1).end && random.nextInt(4) > 0 && query.lane().hasWindows());
+            inParts.takeInParts(
+                    step,
+                    step.end < steps.get(steps.size() - 1).end
+                            && random.nextInt(4) > 0
+                            && query.lane().hasWindows());
 
             assertThat(inParts.given).as("by %d", step.end - START).isEqualTo(whole.given);
         }

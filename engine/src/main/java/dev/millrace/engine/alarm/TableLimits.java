@@ -20,7 +20,8 @@ final class TableLimits {
         return call.type() == ColumnType.BOOLEAN
                 && call.operands().stream().noneMatch(operand -> operand.type() == ColumnType.BOOLEAN)
                 && Exprs.hasLeaf(call, column::equals)
-                && Exprs.hasLeaf(call, leaf -> leaf instanceof Expr.Input input && isOfReadings(leans.at(input.index())));
+                && Exprs.hasLeaf(
+                        call, leaf -> leaf instanceof Expr.Input input && isOfReadings(leans.at(input.index())));
     }
 
     private static boolean isOfReadings(Lean lean) {

@@ -124,7 +124,8 @@ public final class UnreadRows<R> {
         runs.values().stream()
                 .flatMap(List::stream)
                 .filter(section -> !section.isRead())
-                .min(Comparator.comparingLong(Section::firstUnreadTurn).thenComparingLong(section -> section.firstOffset))
+                .min(Comparator.comparingLong(Section::firstUnreadTurn)
+                        .thenComparingLong(section -> section.firstOffset))
                 .ifPresent(next ->
                         shard.judgeBefore(time, new RowPlace(goesByStamp, next.firstUnreadTurn(), next.firstOffset)));
     }

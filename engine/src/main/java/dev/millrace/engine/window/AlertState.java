@@ -75,7 +75,9 @@ final class AlertState extends FoldState {
                 long offset = in.getUnsigned();
                 Bytes values = in.getBytes();
                 long stamp = stampColumn.isPresent() ? TickRows.timeIn(values, stampColumn.getAsInt()) : 0;
-                (place.isAfter(stamp, offset) ? before : after).putUnsigned(offset).putBytes(values);
+                (place.isAfter(stamp, offset) ? before : after)
+                        .putUnsigned(offset)
+                        .putBytes(values);
             }
         }
         bodies.clear();

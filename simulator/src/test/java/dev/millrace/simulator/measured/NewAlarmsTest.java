@@ -114,11 +114,21 @@ final class NewAlarmsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"kw > rating, 1", "SUM(kw) > MAX(rating), 1", "kw > 0.9 * least, 1", "kw < 1000 * rating, 0", "rating < 1000, 0"})
+    @CsvSource({
+        "kw > rating, 1",
+        "SUM(kw) > MAX(rating), 1",
+        "kw > 0.9 * least, 1",
+        "kw < 1000 * rating, 0",
+        "rating < 1000, 0"
+    })
     void aTablesLimitIsPresumedToStayInAQueryUnderTheAlarm(String condition, int raised) {
-        desk.sql("CREATE TABLE feeders (k INT PRIMARY KEY, name VARCHAR, rating BIGINT); INSERT INTO feeders VALUES (1, 'a', 900)");
-        assertThat(raisedAfter("CREATE QUERY load AS SELECT name, SUM(v) AS kw, MAX(rating) AS rating, MIN(rating) AS least FROM HOP(s, ts" + HOUR
-                        + " JOIN feeders USING (k) GROUP BY window_end, name; CREATE ALARM q ON load PER name RAISE WHEN " + condition))
+        desk.sql(
+                "CREATE TABLE feeders (k INT PRIMARY KEY, name VARCHAR, rating BIGINT); INSERT INTO feeders VALUES (1, 'a', 900)");
+        assertThat(raisedAfter(
+                        "CREATE QUERY load AS SELECT name, SUM(v) AS kw, MAX(rating) AS rating, MIN(rating) AS least FROM HOP(s, ts"
+                                + HOUR
+                                + " JOIN feeders USING (k) GROUP BY window_end, name; CREATE ALARM q ON load PER name RAISE WHEN "
+                                + condition))
                 .isEqualTo(raised);
         assertThat(linesOf(ResultLine.Window.class)).allMatch(ResultLine.Window::gap);
     }

@@ -49,7 +49,10 @@ final class QueriesAtTheirLimitsTest {
         long first = desk.now() - 86_400_000;
 
         // Meters 0 and 1 end low, and meter 2 is low only for a while.
-        send(200_000, row -> first + row / 100 * 1000L + "," + row % 100 + (row % 100 < (row < 150_000 ? 3 : 2) ? ",-1" : ",7"));
+        send(
+                200_000,
+                row -> first + row / 100 * 1000L + "," + row % 100
+                        + (row % 100 < (row < 150_000 ? 3 : 2) ? ",-1" : ",7"));
         desk.world.runFor(30_000);
 
         assertThat(desk.status().stoppedQueries()).as("stopped by one request").isEmpty();

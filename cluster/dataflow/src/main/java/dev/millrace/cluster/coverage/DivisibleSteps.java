@@ -13,7 +13,8 @@ public final class DivisibleSteps {
     public static boolean areIn(ShardId shard, ClusterView view) {
         return shard.isForked()
                 && view.follows(Level10.STEPS_ARE_DIVISIBLE)
-                && view.shardMap().queriesOf(shard).stream().anyMatch(query -> shard.lane().hasWindows()
+                && view.shardMap().queriesOf(shard).stream()
+                        .anyMatch(query -> shard.lane().hasWindows()
                                 ? query.measured() != null
                                 : query.registration().keepsKeys());
     }
