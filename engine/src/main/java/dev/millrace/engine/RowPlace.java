@@ -7,6 +7,6 @@ package dev.millrace.engine;
  */
 public record RowPlace(boolean goesByStamp, long stamp, long offset) {
     public boolean isAfter(long rowStamp, long rowOffset) {
-        return goesByStamp && rowStamp != stamp ? rowStamp < stamp : rowOffset < offset;
+        return (goesByStamp && rowStamp != stamp) ? rowStamp < stamp : rowOffset < offset;
     }
 }
