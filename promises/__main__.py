@@ -85,7 +85,7 @@ def run_soak(options):
 
 def run_recovery(options):
     violations = 0
-    for rules in (recovery.Rules(time, size) for time in options.times for size in options.sizes):
+    for rules in (recovery.Rules(kind, size) for kind in options.times for size in options.sizes):
         print(f"Time: {rules.time}. Queries: {rules.size}", flush=True)
         with _with_small_heaps(options, MILLRACE, f"{rules.time}-{rules.size}") as cluster:
             violations += recovery.run(
