@@ -76,7 +76,12 @@ final class BusyCluster {
     BusyCluster(long seed, Time time, Queries queries, Cellar cellar) {
         this.time = time;
         world = new World(seed);
-        cluster = new StormCluster(world, HARDWARE, Routers.DEFAULT, new CostlyRows(new CostTable(1), time.costFactor * queries.rowsInOne), cellar);
+        cluster = new StormCluster(
+                world,
+                HARDWARE,
+                Routers.DEFAULT,
+                new CostlyRows(new CostTable(1), time.costFactor * queries.rowsInOne),
+                cellar);
         String windows = "TUMBLE(s, " + time.column + ", INTERVAL '1' SECOND)";
         List<String> statements = new ArrayList<>();
         statements.add("CREATE STREAM s (" + Gateways.COLUMNS + time.watermark + ")");
