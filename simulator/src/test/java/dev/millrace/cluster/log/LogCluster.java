@@ -194,7 +194,7 @@ final class LogCluster {
     /** Reads the stopped node's disk, and gives the batches that are on it. */
     List<TickBatch> batchesOnDisk(int node) {
         machine(node).cutPower();
-        BatchSegments shelves = new BatchSegments(machine(node).start().disk());
+        BatchSegments shelves = new BatchSegments(machine(node).start().disk(), Runnable::run);
         List<TickBatch> found = sequencer.batches().stream()
                 .filter(batch -> shelves.read(batch.id(), DAY_MS) != null)
                 .toList();

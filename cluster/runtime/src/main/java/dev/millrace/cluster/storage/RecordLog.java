@@ -236,7 +236,7 @@ public final class RecordLog implements AutoCloseable {
         }
     }
 
-    /** Deletes any segment but the active one. */
+    /** Deletes any segment but the active one. Any thread may, if it knows that the segment has been rolled. */
     public void delete(int segment) {
         Invariants.check(segment != activeSegment, "the active segment stays");
         synchronized (segments) {

@@ -9,10 +9,13 @@ import dev.millrace.simulator.world.Machine;
 import dev.millrace.simulator.world.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LabelledLogTest {
     private static final int RECORDS = 50;
@@ -21,6 +24,7 @@ class LabelledLogTest {
     private final Machine machine = new World(5).machine("a");
     private final Disk disk = machine.start().disk();
     private int damageReports;
+    private Executor upkeep = Runnable::run;
     private LabelledLog archive = open();
 
     @BeforeEach
@@ -161,6 +165,64 @@ class LabelledLogTest {
         assertThat(damageReports).isZero();
     }
 
+    @Test
+    void theWriterSyncsOnceForACommitThatFillsASegmentAndForItsSealAndADeletion() {
+        List<Runnable> left = new ArrayList<>();
+        upkeep = left::add;
+        int sealedBefore = archive.sealedSegments().size();
+        long syncsBefore = machine.disk().syncCount("archive");
+        fillSegment();
+        archive.sealIfFull();
+        archive.deleteSegments(label -> label.latestTime() < RECORDS_IN_SEGMENT);
+        archive.deleteSegments(label -> label.latestTime() < 2 * RECORDS_IN_SEGMENT);
+        assertThat(archive.sealedSegments()).hasSize(sealedBefore + 1 - 2);
+        assertThat(machine.disk().syncCount("archive")).isEqualTo(syncsBefore + 1);
+
+        int filesBefore = disk.list("archive").size();
+        left.forEach(Runnable::run);
+        assertThat(disk.list("archive")).hasSize(filesBefore - 2);
+        archive = open();
+        assertThat(readable()).hasSize(RECORDS - 2 * RECORDS_IN_SEGMENT);
+        assertThat(damageReports).isZero();
+    }
+
+    @Test
+    void findsARecordThatCameBetweenAFullSegmentsCommitAndItsSeal() {
+        fillSegment();
+        archive.append(new Label(List.of(new Label.Span(2, 0, 0)), 0), contentOf(7));
+        archive.commit();
+        archive.sealIfFull();
+        archive = open();
+        List<LabelledLog.Entry> found = new ArrayList<>();
+        archive.search(label -> label.overlaps(2, 0, 0), found::add);
+        assertThat(found).map(archive::read).containsExactly(contentOf(7));
+        assertThat(readable()).hasSize(RECORDS);
+        assertThat(damageReports).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3})
+    void losesNothingIfItStopsWithUpkeepLeftUndone(int done) {
+        List<Runnable> left = new ArrayList<>();
+        upkeep = left::add;
+        archive.sealIfFirst(label -> true);
+        archive.deleteSegments(label -> label.latestTime() < RECORDS_IN_SEGMENT);
+        rewrite(archive.sealedSegments().get(0), label -> false);
+        assertThat(left).hasSize(3);
+        left.subList(0, done).forEach(Runnable::run);
+
+        archive = open();
+        assertThat(readable()).containsAll(IntStream.range(RECORDS_IN_SEGMENT, RECORDS).boxed().toList());
+        assertThat(damageReports).isZero();
+    }
+
+    private void fillSegment() {
+        for (int number = 0; !archive.isActiveFull(); number++) {
+            archive.append(new Label(List.of(new Label.Span(1, number, number)), RECORDS), contentOf(number));
+        }
+        archive.commit();
+    }
+
     /** One record at a time. */
     private void rewrite(LabelledLog.Summary segment, Predicate<Label> isUnwanted) {
         LabelledLog.Rewrite rewrite = archive.beginRewrite(segment);
@@ -169,7 +231,7 @@ class LabelledLogTest {
     }
 
     private LabelledLog open() {
-        return new LabelledLog(disk, "archive", () -> damageReports++);
+        return new LabelledLog(disk, "archive", task -> upkeep.execute(task), () -> damageReports++);
     }
 
     private List<Integer> readable() {

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.ToLongFunction;
 import java.util.regex.Matcher;
@@ -47,6 +48,7 @@ public final class BatchSegments {
     record ShelfEnd(long retentionMs, long position) {}
 
     private final Disk disk;
+    private final Executor upkeep;
     private final SealedFile markFile;
     private final ConcurrentNavigableMap<Long, LabelledLog> byRetention = new ConcurrentSkipListMap<>();
     /** The writer's own, by retention. Never iterated. */
@@ -60,7 +62,9 @@ public final class BatchSegments {
     private volatile boolean areAllOpen;
     private long scrubbedRetentionMs;
 
-    public BatchSegments(Disk disk) {
+    /** The upkeep is that of every {@link LabelledLog} here. */
+    public BatchSegments(Disk disk, Executor upkeep) {
+        this.upkeep = upkeep;
         this.disk = disk;
         this.markFile = new SealedFile(disk, "batches/audit", FORMAT_VERSION);
         this.markAtStart = provenMark();
@@ -96,10 +100,11 @@ public final class BatchSegments {
         byRetention.values().forEach(LabelledLog::sealIfFull);
     }
 
+    /** It follows the summaries of the segments that it vouches for. */
     void saveMark(AuditMark mark) {
         List<ShelfEnd> ends = new ArrayList<>();
         byRetention.forEach((retentionMs, shelf) -> ends.add(new ShelfEnd(retentionMs, shelf.endPosition())));
-        markFile.write(Codec.of(SavedMark.class).encode(new SavedMark(mark, ends)));
+        upkeep.execute(() -> markFile.write(Codec.of(SavedMark.class).encode(new SavedMark(mark, ends))));
     }
 
     /** By each shelf's retention, when the oldest of these streams that it serves was created. */
@@ -215,7 +220,7 @@ public final class BatchSegments {
 
     private synchronized LabelledLog shelfFor(long retentionMs) {
         return byRetention.computeIfAbsent(
-                roundUp(retentionMs), rounded -> new LabelledLog(disk, folderOf(rounded), () -> damaged.set(true)));
+                roundUp(retentionMs), rounded -> new LabelledLog(disk, folderOf(rounded), upkeep, () -> damaged.set(true)));
     }
 
     private static String folderOf(long shelfRetentionMs) {

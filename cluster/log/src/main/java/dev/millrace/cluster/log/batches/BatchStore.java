@@ -58,7 +58,7 @@ public final class BatchStore {
             syncWaiting();
         });
         account = environment.diskAccount();
-        segments = new BatchSegments(environment.disk());
+        segments = new BatchSegments(environment.disk(), environment.newIoQueue()::post);
         writer = environment.newLogIoQueue();
         reader = environment.newIoQueue();
         unsynced = environment.memory().share(MemoryUse.COPIES);

@@ -29,7 +29,7 @@ final class TickArchive {
     private long contiguousThrough;
 
     TickArchive(Disk disk) {
-        archive = new LabelledLog(disk, "ticks", () -> contiguousThrough = 0);
+        archive = new LabelledLog(disk, "ticks", Runnable::run, () -> contiguousThrough = 0);
     }
 
     void writeAndSync(List<Tick> ticks) {

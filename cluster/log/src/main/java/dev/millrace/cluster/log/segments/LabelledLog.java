@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -33,7 +34,8 @@ import org.jspecify.annotations.Nullable;
  * summaries     = a {@link SealedFile}; any that it lacks are made again from their segments
  * </pre>
  *
- * <p>Calls block. One thread at a time may write, while one other reads.
+ * <p>Calls block. One thread at a time may write, while one other reads. Saving the summaries and deleting files take several syncs each, so
+ * they are left to an <em>upkeep</em> executor, for which no commit waits.
  */
 public final class LabelledLog {
     private static final int FORMAT_VERSION = 1;
@@ -130,11 +132,17 @@ public final class LabelledLog {
 
     private final RecordLog log;
     private final SealedFile summaryFile;
+    private final Executor upkeep;
     private final Runnable onDamage;
 
     // The writer's own.
     private final List<Entry> unsynced = new ArrayList<>();
     private int activeSpans;
+    /** Set while the active segment ends with its index. */
+    private long indexPosition = NO_INDEX;
+
+    // The upkeep's own.
+    private @Nullable List<Summary> saved;
 
     // Changed by the writer, with this object locked.
     private List<Summary> sealed = List.of();
@@ -148,8 +156,12 @@ public final class LabelledLog {
     private final LongSet spoiled = new LongOpenHashSet();
     private long scrubbedThrough;
 
-    /** {@code onDamage} runs, on the thread that noticed, when records that were once here turn out to be gone. */
-    public LabelledLog(Disk disk, String folder, Runnable onDamage) {
+    /**
+     * @param upkeep runs its tasks one at a time, in order
+     * @param onDamage runs, on the thread that noticed, when records that were once here turn out to be gone
+     */
+    public LabelledLog(Disk disk, String folder, Executor upkeep, Runnable onDamage) {
+        this.upkeep = upkeep;
         this.log = new RecordLog(disk, folder, FORMAT_VERSION);
         this.summaryFile = new SealedFile(disk, folder + "/summaries", FORMAT_VERSION);
         this.onDamage = onDamage;
@@ -163,10 +175,14 @@ public final class LabelledLog {
     /** The record is neither durable nor visible until {@link #commit}. */
     public void append(Label label, Bytes content) {
         activeSpans += spansOf(label);
+        indexPosition = NO_INDEX;
         unsynced.add(new Entry(label, log.appendAtSync(LABELS.encode(label), content)));
     }
 
     public void commit() {
+        if (isActiveFull()) {
+            appendIndex();
+        }
         log.sync();
         synchronized (this) {
             active.addAll(unsynced);
@@ -178,7 +194,7 @@ public final class LabelledLog {
         return log.activeBytes() >= SEGMENT_BYTES || activeSpans >= SEGMENT_SPANS;
     }
 
-    /** Call it after a commit, and before the next append. It takes several syncs, which those who waited for the commit need not wait for. */
+    /** Call it after a commit, and before the next append. It takes a sync, which those who waited for the commit need not wait for. */
     public void sealIfFull() {
         if (isActiveFull()) {
             seal();
@@ -218,8 +234,10 @@ public final class LabelledLog {
                         .filter(summary -> !gone.contains(summary.segment()))
                         .toList();
             }
-            saveSummaries();
-            segments.forEach(summary -> log.delete(summary.segment()));
+            upkeep.execute(() -> {
+                saveSummaries();
+                segments.forEach(summary -> log.delete(summary.segment()));
+            });
         }
     }
 
@@ -419,16 +437,24 @@ public final class LabelledLog {
         return count;
     }
 
+    private void appendIndex() {
+        if (indexPosition == NO_INDEX) {
+            Index index = new Index(Stream.concat(active.stream(), unsynced.stream()).toList());
+            indexPosition = log.appendAtSync(LABELS.encode(Label.NOTHING), Codec.of(Index.class).encode(index));
+        }
+    }
+
     private void seal() {
-        Bytes index = Codec.of(Index.class).encode(new Index(active));
-        Summary summary = summarize(log.activeSegment(), active, log.append(LABELS.encode(Label.NOTHING), index));
+        appendIndex();
+        Summary summary = summarize(log.activeSegment(), active, indexPosition);
         log.roll();
+        indexPosition = NO_INDEX;
         activeSpans = 0;
         synchronized (this) {
             sealed = Stream.concat(sealed.stream(), Stream.of(summary)).toList();
             active.clear();
         }
-        saveSummaries();
+        upkeep.execute(this::saveSummaries);
     }
 
     private static Summary summarize(int segment, List<Entry> entries, long indexPosition) {
@@ -436,22 +462,30 @@ public final class LabelledLog {
                 segment, Label.around(entries.stream().map(Entry::label).toList()), indexPosition);
     }
 
+    /** Saves the latest, so an upkeep that has fallen behind has only one save to make. */
     private void saveSummaries() {
-        summaryFile.write(Codec.of(Summaries.class).encode(new Summaries(sealed)));
+        List<Summary> latest;
+        synchronized (this) {
+            latest = sealed;
+        }
+        if (!latest.equals(saved)) {
+            summaryFile.write(Codec.of(Summaries.class).encode(new Summaries(latest)));
+            saved = latest;
+        }
     }
 
     /** Returns false if it finds a sealed segment missing or damaged. */
     private boolean loadSummaries() {
-        Map<Integer, Summary> saved = new HashMap<>();
+        Map<Integer, Summary> listed = new HashMap<>();
         Bytes bytes = summaryFile.readIfIntact();
         if (bytes != null) {
-            Codec.of(Summaries.class).decode(bytes).segments().forEach(each -> saved.put(each.segment(), each));
+            Codec.of(Summaries.class).decode(bytes).segments().forEach(each -> listed.put(each.segment(), each));
         }
         boolean intact = true;
         List<Integer> segments = log.segments();
         List<Summary> summaries = new ArrayList<>();
         for (int segment : segments.subList(0, segments.size() - 1)) {
-            Summary summary = saved.remove(segment);
+            Summary summary = listed.remove(segment);
             if (summary == null) {
                 List<Entry> entries = new ArrayList<>();
                 intact &= scan(segment, entries);
@@ -460,6 +494,6 @@ public final class LabelledLog {
             summaries.add(summary);
         }
         sealed = summaries;
-        return intact && saved.isEmpty();
+        return intact && listed.isEmpty();
     }
 }
