@@ -68,7 +68,7 @@ So the cores, the heap and credit are cleared. Each node writes 6.8 bytes for ea
 | The disk allows a burst of about 4 GB, and then 230 MB/s | That fits the time of each fall, and 20M/s would meet it only after 22 s | Three plain synced writers held 612 MB/s for 30 s on a VM of that kind, though on another host |
 | Deleting segments, on ext4 with `discard` | A batch stays for 25 s. We had taken that to clear deletion, but the calm's 20 s count too, so it begins 5 s into the storm. On the shared VM at 60M/s, syncs went from about 20 ms to 40 to 90, just 25 s after the storm began | What is deleted by then is the calm's, and only a fifth as much. Three runs at 30M/s on the shared VM had no lasting fall |
 
-If it is deletion, the cure is to reuse segments' files. If it is the burst, a record would have to take 4.7 bytes, and its columns are already packed to their ranges. Neither was built.
+If it is deletion, the cure is to reuse segments' files. If it is the burst, a record would have to take 4.7 bytes, and its columns are already packed to their ranges. Neither was built. [Later runs showed that it is the disk](lasting-storm.md).
 
 ## What is left
 

@@ -56,3 +56,4 @@ Each file records what was run on one build, and what it showed. The oldest come
 - [changed-tests-0.6.0-speed](changed-tests-0.6.0-speed.md): The same for the last work on speed, and for the checkers that were eased with it
 - [changed-tests-0.6.0-final](changed-tests-0.6.0-final.md): The same for the last fixes of 0.6.0, with a reading of their code
 - [changed-tests-0.7.0](changed-tests-0.7.0.md): The same for 0.7.0, and the caveats that its manual gained
+- [storm-of-two-minutes](storm-of-two-minutes.md): The storm for 120 s, on 0.6.0 and on this release
