@@ -212,7 +212,9 @@ class LabelledLogTest {
         left.subList(0, done).forEach(Runnable::run);
 
         archive = open();
-        assertThat(readable()).containsAll(IntStream.range(RECORDS_IN_SEGMENT, RECORDS).boxed().toList());
+        assertThat(readable())
+                .containsAll(
+                        IntStream.range(RECORDS_IN_SEGMENT, RECORDS).boxed().toList());
         assertThat(damageReports).isZero();
     }
 

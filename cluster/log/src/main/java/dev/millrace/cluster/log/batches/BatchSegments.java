@@ -220,7 +220,8 @@ public final class BatchSegments {
 
     private synchronized LabelledLog shelfFor(long retentionMs) {
         return byRetention.computeIfAbsent(
-                roundUp(retentionMs), rounded -> new LabelledLog(disk, folderOf(rounded), upkeep, () -> damaged.set(true)));
+                roundUp(retentionMs),
+                rounded -> new LabelledLog(disk, folderOf(rounded), upkeep, () -> damaged.set(true)));
     }
 
     private static String folderOf(long shelfRetentionMs) {

@@ -439,8 +439,10 @@ public final class LabelledLog {
 
     private void appendIndex() {
         if (indexPosition == NO_INDEX) {
-            Index index = new Index(Stream.concat(active.stream(), unsynced.stream()).toList());
-            indexPosition = log.appendAtSync(LABELS.encode(Label.NOTHING), Codec.of(Index.class).encode(index));
+            Index index =
+                    new Index(Stream.concat(active.stream(), unsynced.stream()).toList());
+            indexPosition = log.appendAtSync(
+                    LABELS.encode(Label.NOTHING), Codec.of(Index.class).encode(index));
         }
     }
 
