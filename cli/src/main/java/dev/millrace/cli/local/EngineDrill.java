@@ -14,6 +14,7 @@ import dev.millrace.sql.Statement;
 import dev.millrace.sql.plan.QueryPlan;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -65,9 +66,18 @@ final class EngineDrill {
                     .mapToObj(batch ->
                             WarmUpRows.binary(schemas.get(0), random, batch, 1 + MOST_BATCH_ROWS * batch / BATCHES))
                     .toList();
-            return (stream, acceptedAt) -> stream == 0
-                    ? batches.get(random.nextInt(BATCHES))
-                    : WarmUpRows.timed(schemas.get(1), random, acceptedAt);
+            // Each life has the same times.
+            Map<Long, Bytes> stamped = new HashMap<>();
+            return (stream, acceptedAt) -> switch (stream) {
+                case 0 -> batches.get(random.nextInt(BATCHES));
+                case 1 -> WarmUpRows.timed(schemas.get(1), random, acceptedAt);
+                default ->
+                    stamped.computeIfAbsent(acceptedAt, unused -> {
+                        int batch = random.nextInt(BATCHES);
+                        int rows = 1 + MOST_BATCH_ROWS * batch / BATCHES;
+                        return WarmUpRows.stamped(schemas.get(stream), random, batch, rows, acceptedAt);
+                    });
+            };
         });
     }
 
@@ -89,7 +99,7 @@ final class EngineDrill {
                 queries.add(new RegisteredQuery(
                         queries.size(),
                         streams.indexOf(query.stream().key()),
-                        Lane.of(plan),
+                        Lane.cheapestFor(plan),
                         Engine.partitionOf(plan, PARTITIONS),
                         START,
                         Codec.of(QueryPlan.class).encode(plan).toArray()));

@@ -12,10 +12,14 @@ import java.util.stream.Stream;
 /** Made-up definitions: many of the commonest kinds, and a few of the others, so that no real query is the first to load its code. */
 final class WarmUpQueries {
     static final String STREAM = "s";
+
+    /** It has the columns of {@link #STREAM} and a stamp, and the same kinds of window on measured time. */
+    static final String STAMPED = "stamped";
+
     static final int ZONES = 8;
     static final int AREAS = 100;
     static final int SITES = 500;
-    static final int WATERMARK_DELAY_MS = 1000;
+    static final int WATERMARK_DELAY_MS = 1400;
 
     /** The standing queries come in portions. The first is this part of each kind, and each later one doubles their number. */
     private static final int FIRST_PART = 16;
@@ -114,6 +118,14 @@ final class WarmUpQueries {
             new Kind(30, AREAS, "ON " + timedHop("1") + " PER site WHERE area = # RAISE WHEN AVG(level) < ? + 490"),
             new Kind(30, AREAS, "ON s PER site WHERE area = # RAISE WHEN level < ? FOR 1 SECOND"));
 
+    private static final String ON_ARRIVAL = "HOP(s, accepted_at";
+
+    private static final List<Kind> STAMPED_KINDS = KINDS.stream()
+            .filter(kind -> kind.sql().contains(ON_ARRIVAL))
+            .map(kind -> new Kind(
+                    kind.count() / 2, kind.keys(), kind.sql().replace(ON_ARRIVAL, "HOP(" + STAMPED + ", ts")))
+            .toList();
+
     private static final Kind JOINING =
             new Kind(20, 4, "id, owner FROM timed JOIN sites USING (site) WHERE owner = 'owner #' AND level < ?");
 
@@ -136,7 +148,9 @@ final class WarmUpQueries {
     private static String streamsAndAnAlarm() {
         return createStream(STREAM) + """
                 ;CREATE STREAM timed (id BIGINT, site INT, area INT, zone INT, amount DOUBLE, level DOUBLE, ts TIMESTAMP,
-                  WATERMARK FOR ts AS accepted_at - INTERVAL '%d' MILLISECOND) WITH (retention = '2 seconds');
+                  WATERMARK FOR ts AS accepted_at - INTERVAL '%1$d' MILLISECOND) WITH (retention = '2 seconds');
+                CREATE STREAM stamped (id BIGINT, site INT, area INT, zone INT, amount DOUBLE, level DOUBLE, name VARCHAR, ts TIMESTAMP,
+                  WATERMARK FOR ts AS accepted_at - INTERVAL '%1$d' MILLISECOND) WITH (retention = '2 seconds');
                 CREATE ALARM low ON s PER site WHERE area = 1 RAISE WHEN level < 300 CLEAR WHEN level > 700;
                 """.formatted(WATERMARK_DELAY_MS);
     }
@@ -155,7 +169,7 @@ final class WarmUpQueries {
     }
 
     private List<String> standing(int partsOfEach) {
-        return KINDS.stream()
+        return Stream.concat(KINDS.stream(), STAMPED_KINDS.stream())
                 .flatMap(kind ->
                         Collections.nCopies((kind.count() * partsOfEach + FIRST_PART - 1) / FIRST_PART, kind).stream())
                 .map(kind -> create("q" + count++, kind))

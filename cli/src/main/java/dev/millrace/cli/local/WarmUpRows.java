@@ -8,6 +8,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.millrace.records.Schema;
 import dev.millrace.records.encoding.RowsWriter;
 import dev.millrace.records.wire.Bytes;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class WarmUpRows {
     private static final List<String> COLUMNS = List.of("id", "site", "area", "zone", "amount", "level", "name");
     private static final int IDS = 50_000;
+    private static final int ROWS_IN_A_RUN = 100;
 
     private WarmUpRows() {}
 
@@ -23,6 +25,17 @@ final class WarmUpRows {
         RowsWriter writer = new RowsWriter(schema.types());
         for (int row = 0; row < rows; row++) {
             put(writer, row(random, producer, row));
+        }
+        return writer.finish().bytes();
+    }
+
+    /** Most producers' rows come in runs with one stamp, a moment old. Some have theirs from any time in the second before. */
+    static Bytes stamped(Schema schema, SplittableRandom random, int producer, int rows, long nowMs) {
+        RowsWriter writer = new RowsWriter(schema.types());
+        for (int row = 0; row < rows; row++) {
+            List<Object> values = new ArrayList<>(row(random, producer, row));
+            values.add(nowMs - (producer % 4 == 3 ? random.nextInt(1000) : 40L * ((rows - row) / ROWS_IN_A_RUN % 8)));
+            put(writer, values);
         }
         return writer.finish().bytes();
     }

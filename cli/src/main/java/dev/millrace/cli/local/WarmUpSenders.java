@@ -14,6 +14,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** Made-up producers. The compiler goes by how often code runs, so their requests are many and mostly small. */
 final class WarmUpSenders {
@@ -30,7 +31,11 @@ final class WarmUpSenders {
     private static final int BURST_ROWS = 6000;
     private static final int ROUNDS_BETWEEN_BURSTS = 30;
 
-    private record Body(Bytes bytes, RecordFormat format) {}
+    private record Body(Supplier<Bytes> bytes, RecordFormat format) {
+        static Body of(Bytes bytes, RecordFormat format) {
+            return new Body(() -> bytes, format);
+        }
+    }
 
     private record Sender(String stream, Producer producer, Body body, Deque<CompletableFuture<?>> inFlight) {
         Sender(String stream, Producer producer, Body body) {
@@ -54,13 +59,14 @@ final class WarmUpSenders {
         }
 
         boolean sendIfUnder(int most) {
-            return unanswered() < most && inFlight.add(producer.send(body.bytes(), body.format()));
+            return unanswered() < most && inFlight.add(producer.send(body.bytes().get(), body.format()));
         }
     }
 
     private final MillraceClient client;
     private final Schema schema;
     private final Schema timedSchema;
+    private final Schema stampedSchema;
     private final SplittableRandom random = new SplittableRandom(1);
     private final List<Sender> gateways = new ArrayList<>();
     private final List<Sender> bursters = new ArrayList<>();
@@ -71,6 +77,7 @@ final class WarmUpSenders {
         this.client = client;
         schema = client.schema(WarmUpQueries.STREAM);
         timedSchema = client.schema("timed");
+        stampedSchema = client.schema(WarmUpQueries.STAMPED);
         timed = client.producer("timed");
         while (gateways.size() < GATEWAYS / 2) {
             renewAGateway(WarmUpQueries.STREAM);
@@ -81,8 +88,10 @@ final class WarmUpSenders {
     void beginRound(int round, String newestStream) {
         if (round % ROUNDS_BETWEEN_BURSTS == ROUNDS_BETWEEN_BURSTS - 1) {
             if (bursters.size() < BURSTERS) {
-                Body body = body(bursters.size(), BURST_ROWS);
-                bursters.add(new Sender(WarmUpQueries.STREAM, client.producer(WarmUpQueries.STREAM), body));
+                int number = bursters.size();
+                String stream = isStamped(number) ? WarmUpQueries.STAMPED : WarmUpQueries.STREAM;
+                Body body = isStamped(number) ? stampedBody(number, BURST_ROWS) : body(number, BURST_ROWS);
+                bursters.add(new Sender(stream, client.producer(stream), body));
             }
             bursters.forEach(burster -> burster.sendIfUnder(1));
         }
@@ -101,6 +110,7 @@ final class WarmUpSenders {
         for (int send = 0; send < SENDS_IN_ROUND; send++) {
             Sender gateway = gateways.get(random.nextInt(gateways.size()));
             boolean hasStream = gateway.stream().equals(WarmUpQueries.STREAM)
+                    || gateway.stream().equals(WarmUpQueries.STAMPED)
                     || gateway.stream().equals(newestStream);
             sent += hasStream && gateway.sendIfUnder(MOST_IN_FLIGHT) ? 1 : 0;
         }
@@ -112,10 +122,25 @@ final class WarmUpSenders {
         int index = random.nextInt(GATEWAYS / 2, GATEWAYS);
         if (gateways.size() < GATEWAYS) {
             int rows = 1 + (int) (MOST_ROWS * Math.pow(random.nextDouble(), 12));
-            gateways.add(newGateway(WarmUpQueries.STREAM, body(gateways.size(), rows)));
+            int number = gateways.size();
+            gateways.add(
+                    isStamped(number)
+                            ? newGateway(WarmUpQueries.STAMPED, stampedBody(number, rows))
+                            : newGateway(WarmUpQueries.STREAM, body(number, rows)));
         } else if (gateways.get(index).unanswered() == 0) {
-            gateways.set(index, newGateway(stream, gateways.get(index).body())).close();
+            String next = isStamped(index) ? WarmUpQueries.STAMPED : stream;
+            gateways.set(index, newGateway(next, gateways.get(index).body())).close();
         }
+    }
+
+    private static boolean isStamped(int producer) {
+        return producer % 3 == 1;
+    }
+
+    private Body stampedBody(int producer, int rows) {
+        return new Body(
+                () -> WarmUpRows.stamped(stampedSchema, random, producer, rows, System.currentTimeMillis()),
+                RecordFormat.BINARY);
     }
 
     private Sender newGateway(String stream, Body body) {
@@ -128,9 +153,9 @@ final class WarmUpSenders {
     /** Most producers send binary rows. */
     private Body body(int producer, int rows) {
         return switch (producer % 8) {
-            case 2 -> new Body(WarmUpRows.csv(random, producer, rows), RecordFormat.CSV);
-            case 3 -> new Body(WarmUpRows.ndjson(random, producer, rows), RecordFormat.NDJSON);
-            default -> new Body(WarmUpRows.binary(schema, random, producer, rows), RecordFormat.BINARY);
+            case 2 -> Body.of(WarmUpRows.csv(random, producer, rows), RecordFormat.CSV);
+            case 3 -> Body.of(WarmUpRows.ndjson(random, producer, rows), RecordFormat.NDJSON);
+            default -> Body.of(WarmUpRows.binary(schema, random, producer, rows), RecordFormat.BINARY);
         };
     }
 }
