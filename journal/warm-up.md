@@ -250,3 +250,15 @@ On 8 cores of a busy machine, one run at 20M/s passed the whole verdict, with a 
 Eight one-core nodes had 843 ms, with marks.
 
 [Small nodes](warm-up-of-small-nodes.md) have since had theirs rebuilt.
+
+## Measured time
+
+The warm-up gave measured time one request of 100 scattered rows at a time, and none of the commonest kinds of window. So that code was cold when a storm came, and on two-core machines cold code is enough for a collapse: the cores fill, and the optimising compiler never gets any.
+Now every kind of window is also defined on a stream with stamps, at half the number, a third of the producers send to it, and its delay is not whole seconds.
+
+| 48 new two-core nodes, measured time, 2M to 10M/s, on the same hosts | The calm's worst 5 s | The storm's | Cores that folded in the storm | Late records |
+|---|---|---|---|---|
+| Before, at bd9905ec | 3,487 ms | 27,007 | 11.5 | 90M of 440M |
+| After | 643 | 435 | 5.1 | None, and no marks |
+
+Each is one run. The warm-up lasts no longer than it did, so arrival time has less of it. [The runs on fleets](the-storm-on-fleets.md) have both kinds afterwards.
