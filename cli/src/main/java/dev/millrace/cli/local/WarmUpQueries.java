@@ -122,8 +122,8 @@ final class WarmUpQueries {
 
     private static final List<Kind> STAMPED_KINDS = KINDS.stream()
             .filter(kind -> kind.sql().contains(ON_ARRIVAL))
-            .map(kind -> new Kind(
-                    kind.count() / 2, kind.keys(), kind.sql().replace(ON_ARRIVAL, "HOP(" + STAMPED + ", ts")))
+            .map(kind ->
+                    new Kind(kind.count() / 2, kind.keys(), kind.sql().replace(ON_ARRIVAL, "HOP(" + STAMPED + ", ts")))
             .toList();
 
     private static final Kind JOINING =

@@ -59,7 +59,8 @@ final class WarmUpSenders {
         }
 
         boolean sendIfUnder(int most) {
-            return unanswered() < most && inFlight.add(producer.send(body.bytes().get(), body.format()));
+            return unanswered() < most
+                    && inFlight.add(producer.send(body.bytes().get(), body.format()));
         }
     }
 
