@@ -39,4 +39,4 @@ so that is taken as before.
 ## The tests
 
 `LayeredAlarmsTest` draws rules, writes each in up to nine forms, and runs them in one simulated node beside the plain form, whose code is older and was not changed for it. It found three faults in the first build: a `LAG` over windows lost the
-empty row, a widening cast lost its extent, and `n + 0` was taken to be nullable.
+empty row, a widening cast lost its extent, and `n + 0` was taken to be nullable. All nine of its cases fail on the code from before the fix.

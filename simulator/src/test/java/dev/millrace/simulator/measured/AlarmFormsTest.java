@@ -3,15 +3,21 @@ package dev.millrace.simulator.measured;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.millrace.cluster.Node;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.cluster.runtime.Build;
+import dev.millrace.cluster.view.Caller;
+import dev.millrace.cluster.view.Submission;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
+import dev.millrace.simulator.fleet.Host;
 import dev.millrace.simulator.fleet.Shape;
 import dev.millrace.sql.plan.AlarmRule;
 import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.testkit.KnownBug;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -126,7 +132,7 @@ final class AlarmFormsTest {
     }
 
     @Test
-    void nothingNewIsStoredBeforeTheUpgradeIsFinalized() {
+    void oneFromBeforeTheUpgradeHasTheOldPlanAndIsNamed() {
         Desk older = new Desk(Shape.ofNodes(1), "CREATE STREAM s (m INT, v INT);" + COUNTS.formatted(""), false);
         assertThatThrownBy(() -> older.sql("CREATE ALARM a ON counts PER m RAISE WHEN n > 0"))
                 .hasMessageContaining("could never clear");
@@ -140,6 +146,14 @@ final class AlarmFormsTest {
                 .isInstanceOfSatisfying(
                         QueryPlan.Alarm.class,
                         plan -> assertThat(plan.rule()).isInstanceOf(AlarmRule.OnCondition.class));
+        older.sql("CREATE ALARM b ON counts PER m RAISE WHEN MAX(n) > 2");
+
+        Host host = older.fleet.hosts().get(0);
+        Node node = (Node) Objects.requireNonNull(host.node());
+        host.machine().execute(() -> node.ticks().submit(new Submission.FinalizeUpgrade(Caller.ANYONE, Build.THIS.level()), outcome -> {}));
+        older.world.runFor(5000);
+
+        assertThat(older.status().problems()).singleElement().asString().startsWith("Query a is outdated");
     }
 
     @Test
