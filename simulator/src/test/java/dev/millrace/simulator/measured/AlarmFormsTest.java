@@ -150,7 +150,9 @@ final class AlarmFormsTest {
 
         Host host = older.fleet.hosts().get(0);
         Node node = (Node) Objects.requireNonNull(host.node());
-        host.machine().execute(() -> node.ticks().submit(new Submission.FinalizeUpgrade(Caller.ANYONE, Build.THIS.level()), outcome -> {}));
+        host.machine()
+                .execute(() -> node.ticks()
+                        .submit(new Submission.FinalizeUpgrade(Caller.ANYONE, Build.THIS.level()), outcome -> {}));
         older.world.runFor(5000);
 
         assertThat(older.status().problems()).singleElement().asString().startsWith("Query a is outdated");
