@@ -18,6 +18,9 @@ final class ForkBacklog {
     /** A fork that keeps up lags by an epoch or two. */
     static final long USUAL_LAG_MS = 2000;
 
+    /** A new fork may be so late, and lose more ground while its code is cold. */
+    private static final long NEW_FORKS_LAG_MS = 10_000;
+
     /** The pace of reading is measured over so long, and a backlog must have been full, or not full, for so long. */
     private static final long SPAN_MS = 10_000;
 
@@ -57,7 +60,7 @@ final class ForkBacklog {
             roomAt = time;
         }
         losesGround =
-                losesGround ? time - fullAt < SPAN_MS || wantsMore(time) : time - roomAt >= SPAN_MS && hasGrown(time);
+                losesGround ? time - fullAt < SPAN_MS || wantsMore(time) : time - roomAt >= SPAN_MS && lagMs() > NEW_FORKS_LAG_MS && hasGrown(time);
         fullOffset = newFullOffset;
         // Else all the room would be filled at once, and the forks would have one huge step and then nothing to do.
         bound = Math.min(fullOffset, nextOffset + Math.max(1, 2 * rowsRead * GAP_MS / SPAN_MS));
