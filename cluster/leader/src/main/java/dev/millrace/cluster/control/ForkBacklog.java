@@ -59,8 +59,9 @@ final class ForkBacklog {
             hasMovedWhileFull &= losesGround;
             roomAt = time;
         }
-        losesGround =
-                losesGround ? time - fullAt < SPAN_MS || wantsMore(time) : time - roomAt >= SPAN_MS && lagMs() > NEW_FORKS_LAG_MS && hasGrown(time);
+        losesGround = losesGround
+                ? time - fullAt < SPAN_MS || wantsMore(time)
+                : time - roomAt >= SPAN_MS && lagMs() > NEW_FORKS_LAG_MS && hasGrown(time);
         fullOffset = newFullOffset;
         // Else all the room would be filled at once, and the forks would have one huge step and then nothing to do.
         bound = Math.min(fullOffset, nextOffset + Math.max(1, 2 * rowsRead * GAP_MS / SPAN_MS));
