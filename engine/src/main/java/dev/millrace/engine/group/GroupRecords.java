@@ -148,6 +148,16 @@ public class GroupRecords extends Cells {
         return table[home(probe)] - 1;
     }
 
+    /** Makes room for so many records at once, which saves hashing the first ones again and again. */
+    final void reserve(int count) {
+        if (count * (long) stride > capacity()) {
+            resize(Math.multiplyExact(count, stride));
+        }
+        if (size > SCANNED && 2L * count > table.length) {
+            rebuildTable(count);
+        }
+    }
+
     /** Reads a table and long keys that are small, and returns something of them. */
     final long warmTable() {
         long read = 0;
@@ -238,7 +248,7 @@ public class GroupRecords extends Cells {
             }
         }
         size = count;
-        rebuildTable();
+        rebuildTable(size);
     }
 
     private int lengthOf(long code) {
@@ -260,7 +270,7 @@ public class GroupRecords extends Cells {
         }
         words[at] = length > Long.BYTES ? keep(probe, key, from, length) : probe;
         if (size > SCANNED && 2 * size > table.length) {
-            rebuildTable();
+            rebuildTable(size);
         }
         return size - 1;
     }
@@ -275,8 +285,8 @@ public class GroupRecords extends Cells {
         return probe | at;
     }
 
-    private void rebuildTable() {
-        table = size <= SCANNED ? IntArrays.EMPTY_ARRAY : new int[4 * Integer.highestOneBit(size)];
+    private void rebuildTable(int count) {
+        table = size <= SCANNED ? IntArrays.EMPTY_ARRAY : new int[4 * Integer.highestOneBit(count)];
         for (int group = 0; table.length > 0 && group < size; group++) {
             int at = home(isLong(codeOf(group)) ? codeOf(group) & ~PLACE : codeOf(group));
             while (table[at] != 0) {

@@ -1,19 +1,24 @@
 package dev.millrace.engine.group;
 
+import dev.millrace.engine.aggregate.Tile;
 import dev.millrace.engine.aggregate.CellLayout;
 import dev.millrace.engine.aggregate.Merges;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
-import java.util.Arrays;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 
 /** The groups of one pane of measured time, which takes rows in any order until the watermark passes it. */
 public final class PaneGroups extends GroupRecords {
+    /** Once it has one in so many of the groups that it expects, it makes room for them all. */
+    private static final int TRUSTED_AT = 8;
 
-    public PaneGroups(CellLayout layout) {
+    private int expectedCount;
+
+    public PaneGroups(CellLayout layout, int expectedCount) {
         super(layout);
+        this.expectedCount = expectedCount;
     }
 
     /** A windowed body of a partial, with its layout. */
@@ -21,12 +26,43 @@ public final class PaneGroups extends GroupRecords {
         writeBody(out.putBytes(layout.description()));
     }
 
+    /** The least, in a whole body whose first key is the end of each group's pane. */
+    public static long firstEndIn(Bytes wholeBody) {
+        ByteReader body = new ByteReader(wholeBody);
+        // Its layout.
+        body.getBytes();
+        long first = Long.MAX_VALUE;
+        for (ByteReader keys = new ByteReader(body.getBytes()); keys.remaining() > 0; ) {
+            int length = keys.getCount();
+            first = Math.min(first, paneEndAt(wholeBody.array(), keys.advance(length), length));
+        }
+        return first;
+    }
+
+    private static long paneEndAt(byte[] key, int from, int length) {
+        return GroupKeys.shortNumber(GroupKeys.prefixOf(key, from, length));
+    }
+
+    private void growIfAsExpected() {
+        if (size() > SCANNED && size() >= expectedCount / TRUSTED_AT) {
+            reserve(expectedCount);
+            expectedCount = 0;
+        }
+    }
+
     /** Merges bodies of one layout into panes, and tells by how many bytes they grow. */
     public static final class Sorter {
         private final CellLayout layout;
         private final Totals run;
         private final Merges merges = new Merges();
-        private final Bytes[] keys = new Bytes[CellLayout.RUN];
+        private final int[] keyStarts = new int[CellLayout.RUN];
+        private final int[] keyLengths = new int[CellLayout.RUN];
+        private final long[] ends = new long[CellLayout.RUN];
+        private final long[] probes = new long[CellLayout.RUN];
+        private final int[] found = new int[CellLayout.RUN];
+
+        /** Only written, so that the compiler keeps the reads that warm the cache. */
+        long warmed;
 
         public Sorter(CellLayout layout) {
             this.layout = layout;
@@ -50,38 +86,66 @@ public final class PaneGroups extends GroupRecords {
         private int merge(
                 ByteReader body, LongFunction<PaneGroups> paneEnding, boolean keyedByPane, LongConsumer onGrowth) {
             int added = 0;
-            for (ByteReader allKeys = new ByteReader(body.getBytes()); allKeys.remaining() > 0; ) {
-                int count = 0;
-                while (count < keys.length && allKeys.remaining() > 0) {
-                    keys[count++] = allKeys.getBytes();
-                }
+            Bytes allKeys = body.getBytes();
+            for (ByteReader keys = new ByteReader(allKeys); keys.remaining() > 0; ) {
+                int count = readKeys(keys, allKeys.array(), keyedByPane);
                 run.clearFirst(count);
                 layout.mergeWritten(body, run.cells, count, run);
-                for (int next = 0; next < count; ) {
-                    long end = keyedByPane ? paneEndIn(keys[next]) : 0;
-                    int skip = keyedByPane ? GroupKeys.lengthOfNumber(end) : 0;
-                    PaneGroups pane = paneEnding.apply(end);
+                for (int from = 0, to = 0; from < count; from = to) {
+                    while (to < count && ends[to] == ends[from]) {
+                        to++;
+                    }
+                    PaneGroups pane = paneEnding.apply(ends[from]);
                     added -= pane.size();
                     long bytesBefore = pane.retainedBytes();
-                    for (; next < count && (!keyedByPane || paneEndIn(keys[next]) == end); next++) {
-                        // A short key may have lost the zeros at its end.
-                        int from = Math.min(skip, keys[next].length());
-                        merges.add(
-                                run.cells[next],
-                                pane.cellOf(pane.find(keys[next].slice(from, keys[next].length() - from))));
-                    }
-                    merges.run(layout, run, pane);
+                    mergeInto(pane, allKeys.array(), from, to);
                     added += pane.size();
                     onGrowth.accept(pane.retainedBytes() - bytesBefore);
                 }
-                Arrays.fill(keys, 0, count, Bytes.EMPTY);
                 run.detachAll();
             }
             return added;
         }
 
-        private static long paneEndIn(Bytes key) {
-            return GroupKeys.shortNumber(GroupKeys.prefixOf(key));
+        /** Reads a run of them, and returns how many. */
+        private int readKeys(ByteReader keys, byte[] array, boolean keyedByPane) {
+            int count = 0;
+            for (; count < CellLayout.RUN && keys.remaining() > 0; count++) {
+                int length = keys.getCount();
+                int start = keys.advance(length);
+                ends[count] = keyedByPane ? paneEndAt(array, start, length) : 0;
+                // A short key may have lost the zeros at its end.
+                int skipped = keyedByPane ? Math.min(GroupKeys.lengthOfNumber(ends[count]), length) : 0;
+                keyStarts[count] = start + skipped;
+                keyLengths[count] = length - skipped;
+                probes[count] = probeOf(array, start + skipped, length - skipped);
+            }
+            return count;
+        }
+
+        private void mergeInto(PaneGroups pane, byte[] array, int from, int to) {
+            if (pane.expectedCount > 0) {
+                pane.growIfAsExpected();
+            }
+            if (pane.size() > Tile.SLOTS) {
+                warm(pane, from, to);
+            }
+            for (int i = from; i < to; i++) {
+                merges.add(run.cells[i], pane.cellOf(pane.find(probes[i], array, keyStarts[i], keyLengths[i])));
+            }
+            merges.run(layout, run, pane);
+        }
+
+        /** In loops of their own, the lookups' cache misses overlap. */
+        private void warm(PaneGroups pane, int from, int to) {
+            for (int i = from; i < to; i++) {
+                found[i] = pane.guess(probes[i]);
+            }
+            long read = 0;
+            for (int i = from; i < to; i++) {
+                read += pane.codeOf(found[i] & ~(found[i] >> 31));
+            }
+            warmed = read;
         }
     }
 }

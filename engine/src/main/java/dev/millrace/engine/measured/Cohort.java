@@ -34,6 +34,9 @@ final class Cohort {
     final Long2ObjectMap<PaneGroups> panesByEnd = new Long2ObjectOpenHashMap<>(2);
     long waitingGroups;
 
+    /** Of the pane that the watermark last passed. */
+    int lastGroupCount;
+
     /** The pane that was last made, while it waits, and its end. Most rows go to it. */
     @Nullable
     PaneGroups newestPane;

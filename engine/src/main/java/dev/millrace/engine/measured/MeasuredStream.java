@@ -78,6 +78,7 @@ final class MeasuredStream {
     private final KeyRange keys;
     private final Room room;
     private final WaitingPanes panes;
+    private final PutOffEntries putOff;
     private final Long2ObjectMap<MeasuredQuery> queries = new Long2ObjectOpenHashMap<>();
     private final PriorityQueue<MeasuredQuery> ending =
             new PriorityQueue<>(Comparator.comparingLong(query -> query.endsAt));
@@ -107,6 +108,9 @@ final class MeasuredStream {
     private long mergedEpochEnd;
     private long watermark;
 
+    /** Not for entries that were put off. They had room, and no query may be shed while a checkpoint is written. */
+    private boolean checksRoom = true;
+
     MeasuredStream(int streamId, Watermark rule, RuleChange rules, Holds holds, ShardScope scope) {
         this.streamId = streamId;
         this.rule = rule;
@@ -115,6 +119,7 @@ final class MeasuredStream {
         keys = scope.keys();
         room = scope.room();
         panes = new WaitingPanes(room);
+        putOff = new PutOffEntries(room);
         inner = new Shard(Lane.SHORT_PANES, scope);
         if (rule.followsData()) {
             inner.joinLostWindows();
@@ -236,7 +241,7 @@ final class MeasuredStream {
     }
 
     void addCosts(List<FoldCost> costs, long leastWork, long leastStateBytes) {
-        panes.addCosts(inner, costs, leastWork, leastStateBytes);
+        panes.addCosts(inner, queries, costs, leastWork, leastStateBytes);
     }
 
     boolean isInHand(long queryId) {
@@ -295,12 +300,31 @@ final class MeasuredStream {
         return ending.size() == queries.size() && ending.stream().allMatch(query -> query.endsAt < time);
     }
 
-    /** It may wait for {@link #mergeTaken}. */
-    void take(long epochEnd, PartialEntry entry) {
+    /** It may wait for {@link #mergeTaken}. With {@code mayPutOff} it may wait for a later epoch, unless this one's windows need it. */
+    void take(long epochEnd, PartialEntry entry, boolean mayPutOff) {
+        if (epochEnd != mergedEpochEnd) {
+            mergePutOff();
+        }
         mergedEpochEnd = epochEnd;
+        if (!mayPutOff || !putOff.tryToAdd(entry, rule.behind(epochEnd))) {
+            addToRun(entry);
+        }
+    }
+
+    private void addToRun(PartialEntry entry) {
         run.add(entry);
         if (run.size() == RUN) {
             mergeTaken();
+        }
+    }
+
+    /** Comes before the watermark goes past where their epoch left it, and before any query is freed. */
+    private void mergePutOff() {
+        if (!putOff.isEmpty()) {
+            checksRoom = false;
+            putOff.drain(this::addToRun);
+            mergeTaken();
+            checksRoom = true;
         }
     }
 
@@ -326,13 +350,18 @@ final class MeasuredStream {
         for (Cohort cohort : newest.cohort.kin) {
             if (cohort.startsAt <= newest.startsAt) {
                 merge(keys.isFirst() ? entry.faults() : 0, body, cohort, newest.startsAt);
-                room.check();
+                if (checksRoom) {
+                    room.check();
+                }
             }
         }
     }
 
     /** Closes the windows that are due by this time, and gives the ids of the queries that end by then. */
     void advanceTo(long time, LongConsumer ended) {
+        if (time > mergedEpochEnd || (!ending.isEmpty() && ending.element().endsAt <= time)) {
+            mergePutOff();
+        }
         List<MeasuredQuery> due = new ArrayList<>(0);
         while (!ending.isEmpty() && ending.element().endsAt <= time) {
             MeasuredQuery query = ending.remove();
@@ -352,6 +381,7 @@ final class MeasuredStream {
 
     /** See {@link WindowShard#closeBelow}. */
     boolean closeBelow(long time, long bound) {
+        mergePutOff();
         for (MeasuredQuery query : ending) {
             if (query.endsAt <= time) {
                 giveNothingAfter(query, course.at(query.endsAt, watermark));
@@ -366,7 +396,7 @@ final class MeasuredStream {
         if (!crowded.isEmpty()) {
             due = Math.min(due, mergedEpochEnd);
         }
-        due = Math.min(due, marks.nextLossDue());
+        due = Math.min(due, putOff.isEmpty() ? marks.nextLossDue() : Math.min(marks.nextLossDue(), mergedEpochEnd + 1));
         if (rule.followsData()) {
             due = orders.isEmpty() ? due : Math.min(due, orders.firstKey());
             return course.moves.isEmpty() ? due : Math.min(due, course.moves.firstKey());
@@ -398,6 +428,7 @@ final class MeasuredStream {
     }
 
     Saved save() {
+        mergePutOff();
         stops.keySet().removeIf(queryId -> !queries.containsKey(queryId.longValue()));
         List<Faults> faults = new ArrayList<>();
         foldFaults.forEach((queryId, count) -> faults.add(new Faults(queryId, count)));

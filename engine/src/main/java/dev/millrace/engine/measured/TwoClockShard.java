@@ -559,7 +559,7 @@ public final class TwoClockShard implements WindowShard {
     private void takeOther(PartialEntry entry) {
         MeasuredStream stream = streamsByQuery.get(entry.queryId());
         if (stream != null) {
-            stream.take(mergedEpochEnd, entry);
+            stream.take(mergedEpochEnd, entry, lane.isShifted() && lane.closesAt(mergedEpochEnd));
             fed.add(stream);
         } else if (Twin.isTwin(entry.queryId()) && scope.keys().isFirst()) {
             twins.merge(mergedEpochEnd, LateEntry.of(entry));

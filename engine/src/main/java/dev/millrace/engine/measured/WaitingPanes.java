@@ -1,5 +1,8 @@
 package dev.millrace.engine.measured;
 
+import java.util.stream.Collectors;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.Set;
 import dev.millrace.engine.FoldCost;
 import dev.millrace.engine.KeyRange;
 import dev.millrace.engine.RegisteredQuery;
@@ -36,6 +39,9 @@ final class WaitingPanes {
     /** Its places in the two maps. */
     private static final int BYTES_BESIDE_A_PANE = 80;
 
+    /** A fold with no more cohorts than this is seen to be small without adding up their costs in the inner shard. */
+    private static final int FEW_KIN = 4;
+
     private final Map<FoldIdentity, List<Cohort>> cohortsByFold = new LinkedHashMap<>();
     private final Map<Bytes, PaneGroups.Sorter> sortersByLayout = new HashMap<>();
     private final NavigableMap<Long, List<Cohort>> byEnd = new TreeMap<>();
@@ -52,13 +58,14 @@ final class WaitingPanes {
     }
 
     /** A fold's cohorts are apart in the inner shard, and together here. */
-    void addCosts(Shard inner, List<FoldCost> costs, long leastWork, long leastStateBytes) {
-        boolean innerAreSmall = inner.costs(leastWork / 2, leastStateBytes / 2).isEmpty();
+    void addCosts(Shard inner, Long2ObjectMap<MeasuredQuery> queries, List<FoldCost> costs, long leastWork, long leastStateBytes) {
+        Set<Cohort> large = inner.costs(leastWork / (2 * FEW_KIN), leastStateBytes / (2 * FEW_KIN)).stream()
+                .flatMap(cost -> Arrays.stream(cost.queryIds()).mapToObj(queries::get))
+                .filter(Objects::nonNull)
+                .map(query -> query.cohort)
+                .collect(Collectors.toSet());
         for (List<Cohort> kin : cohorts()) {
-            if (innerAreSmall
-                    && kin.size() == 1
-                    && kin.get(0).work < leastWork / 2
-                    && kin.get(0).bytes < leastStateBytes / 2) {
+            if (isSmall(kin, large, leastWork / 2, leastStateBytes / 2)) {
                 continue;
             }
             long[] ids = kin.stream()
@@ -84,6 +91,19 @@ final class WaitingPanes {
                 costs.add(cost);
             }
         }
+    }
+
+    private static boolean isSmall(List<Cohort> kin, Set<Cohort> large, long leastWork, long leastBytes) {
+        long work = 0;
+        long bytes = 0;
+        for (Cohort cohort : kin) {
+            if (!large.isEmpty() && large.contains(cohort)) {
+                return false;
+            }
+            work += cohort.work;
+            bytes += cohort.bytes;
+        }
+        return kin.size() <= FEW_KIN && work < leastWork && bytes < leastBytes;
     }
 
     void drop(Cohort cohort) {
@@ -145,7 +165,8 @@ final class WaitingPanes {
                 cohort.newestPane = null;
             }
             MeasuredQuery reader = cohort.readerOf(end);
-            cohort.waitingGroups -= pane == null ? 0 : pane.size();
+            cohort.lastGroupCount = pane == null ? 0 : pane.size();
+            cohort.waitingGroups -= cohort.lastGroupCount;
             charge(cohort, pane == null ? 0 : -BYTES_BESIDE_A_PANE - pane.retainedBytes());
             if (pane != null && reader != null) {
                 body.truncate(0);
@@ -191,7 +212,7 @@ final class WaitingPanes {
         PaneGroups pane =
                 cohort.newestEnd == end && cohort.newestPane != null ? cohort.newestPane : cohort.panesByEnd.get(end);
         if (pane == null) {
-            pane = new PaneGroups(cohort.sorter.layout());
+            pane = new PaneGroups(cohort.sorter.layout(), cohort.lastGroupCount);
             cohort.panesByEnd.put(end, pane);
             cohort.newestPane = pane;
             cohort.newestEnd = end;

@@ -179,6 +179,10 @@ public final class Room {
         }
     }
 
+    public boolean isHalfEmptyWith(long moreStateBytes) {
+        return stateBytes + moreStateBytes <= mostStateBytes / 2;
+    }
+
     public boolean isOverfull() {
         return stateBytes > mostStateBytes || outputBytes > mostOutputBytes;
     }
