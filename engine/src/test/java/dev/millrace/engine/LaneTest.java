@@ -8,7 +8,8 @@ import org.junit.jupiter.api.Test;
 
 final class LaneTest {
     private static final long SECOND = 1_800_000_000_000L;
-    private static final String SECONDS = "SELECT COUNT(*) FROM HOP(s, ts, INTERVAL '1 s', INTERVAL '5 s') GROUP BY window_end";
+    private static final String SECONDS =
+            "SELECT COUNT(*) FROM HOP(s, ts, INTERVAL '1 s', INTERVAL '5 s') GROUP BY window_end";
 
     @Test
     void windowsOfWholeSecondsHaveAtMostTwoEpochsASecondAndWaitUnder50MsWhateverTheDelay() {
@@ -20,7 +21,9 @@ final class LaneTest {
             assertThat(edge - closesAt).isBetween(0L, delayMs % 50 == 0 ? 0L : 49L);
             assertThat(lane.closesAt(edge)).isTrue();
             assertThat(lane.nextPlaceAfter(lane.epochStart(edge - 1))).isLessThanOrEqualTo(closesAt);
-            assertThat(LongStream.range(SECOND, SECOND + 1000).map(lane::epochEnd).distinct())
+            assertThat(LongStream.range(SECOND, SECOND + 1000)
+                            .map(lane::epochEnd)
+                            .distinct())
                     .hasSizeLessThanOrEqualTo(2);
         }
     }

@@ -7,10 +7,10 @@ import dev.millrace.records.ResultValues;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.Bytes;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.HashMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -22,10 +22,10 @@ final class WaitingPanesTest {
     private static final long HELD_UNTIL = START + 20_000;
     private static final int KEYS = 2000;
 
-    private final TestStream stream = TestStream.of(
-            0, "ts TIMESTAMP, k BIGINT, v BIGINT, WATERMARK FOR ts AS accepted_at - INTERVAL '1400 ms'");
-    private final RegisteredQuery query = stream.query(
-            0, START, 1, "SELECT k, SUM(v) FROM TUMBLE(s, ts, INTERVAL '1 s') GROUP BY window_end, k");
+    private final TestStream stream =
+            TestStream.of(0, "ts TIMESTAMP, k BIGINT, v BIGINT, WATERMARK FOR ts AS accepted_at - INTERVAL '1400 ms'");
+    private final RegisteredQuery query =
+            stream.query(0, START, 1, "SELECT k, SUM(v) FROM TUMBLE(s, ts, INTERVAL '1 s') GROUP BY window_end, k");
     private final MegaGraph graph = Engine.newGraph(1);
 
     /** By window end and key. */
@@ -121,5 +121,4 @@ final class WaitingPanesTest {
             }
         }
     }
-
 }

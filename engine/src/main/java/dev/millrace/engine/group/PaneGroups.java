@@ -1,8 +1,8 @@
 package dev.millrace.engine.group;
 
-import dev.millrace.engine.aggregate.Tile;
 import dev.millrace.engine.aggregate.CellLayout;
 import dev.millrace.engine.aggregate.Merges;
+import dev.millrace.engine.aggregate.Tile;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;

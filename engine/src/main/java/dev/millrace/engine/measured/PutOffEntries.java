@@ -31,7 +31,8 @@ final class PutOffEntries {
         int before = entries.size();
         if (entry.faults() > 0
                 || entry.body().length() == 0
-                || !room.isHalfEmptyWith(STATE_FOR_A_BYTE * ((long) before + entry.body().length()))
+                || !room.isHalfEmptyWith(
+                        STATE_FOR_A_BYTE * ((long) before + entry.body().length()))
                 || PaneGroups.firstEndIn(entry.body()) <= watermark) {
             return false;
         }

@@ -1,8 +1,5 @@
 package dev.millrace.engine.measured;
 
-import java.util.stream.Collectors;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import java.util.Set;
 import dev.millrace.engine.FoldCost;
 import dev.millrace.engine.KeyRange;
 import dev.millrace.engine.RegisteredQuery;
@@ -19,6 +16,7 @@ import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.QueryPlan;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -28,8 +26,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.Collectors;
 
 /** The panes of one stream that the watermark has yet to pass, for all its cohorts. */
 final class WaitingPanes {
@@ -58,7 +58,12 @@ final class WaitingPanes {
     }
 
     /** A fold's cohorts are apart in the inner shard, and together here. */
-    void addCosts(Shard inner, Long2ObjectMap<MeasuredQuery> queries, List<FoldCost> costs, long leastWork, long leastStateBytes) {
+    void addCosts(
+            Shard inner,
+            Long2ObjectMap<MeasuredQuery> queries,
+            List<FoldCost> costs,
+            long leastWork,
+            long leastStateBytes) {
         Set<Cohort> large = inner.costs(leastWork / (2 * FEW_KIN), leastStateBytes / (2 * FEW_KIN)).stream()
                 .flatMap(cost -> Arrays.stream(cost.queryIds()).mapToObj(queries::get))
                 .filter(Objects::nonNull)
