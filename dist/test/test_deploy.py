@@ -87,7 +87,7 @@ class Pod:
         trusting.check_hostname, trusting.verify_mode = False, ssl.CERT_NONE
         opener = urllib.request.build_opener(DIRECT, urllib.request.HTTPSHandler(context=trusting))
         try:
-            opener.open(f"{request['scheme'].lower()}://{self.address}{request['path']}", timeout=5).close()
+            opener.open(f"{request['scheme'].lower()}://{self.address}{request['path']}", timeout=60).close()
         except OSError:
             return False
         return True

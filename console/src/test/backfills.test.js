@@ -60,7 +60,7 @@ test("an alarm that backfills holds up no other, and is listed once it has caugh
   await sees(page, "#all-alarms", "surge is catching up");
   await cluster.ingest("s", { id: 3, v: 200 });
   await sees(page, "#all-alarms tr", /sag.*id 3/);
-  assert.doesNotMatch(await page.innerText("#all-alarms"), /STALE/);
+  await page.locator("#all-alarms", { hasNotText: /STALE/ }).waitFor();
 
   catchUp();
   await sees(page, "#all-alarms tr", /surge.*id 2/);

@@ -118,13 +118,15 @@ test("a warning of a missed change outlasts a reload and an hour, until it is di
 });
 
 test("a sink shows on the overview and on its query's page, with why it fails", async (context) => {
-  const receiver = createServer((_, reply) => reply.writeHead(503).end()).listen(0, "127.0.0.1");
+  let status = 204;
+  const receiver = createServer((_, reply) => reply.writeHead(status).end()).listen(0, "127.0.0.1");
   context.after(() => receiver.close().closeAllConnections());
   await once(receiver, "listening");
   await cluster.sql(`CREATE STREAM f (id INT); CREATE QUERY Each_One AS SELECT id FROM f;
     CREATE SINK feed FROM each_one WITH (connector = 'http', format = 'json', url = 'http://127.0.0.1:${receiver.address().port}/')`);
   const page = await visit(context, "overview");
   await sees(page, "#sinks tr", /feed.*running/);
+  status = 503;
   await cluster.ingest("f", { id: 1 });
   await page.click("#sinks a");
   await sees(page, "#own-sinks tr", /feed.*failing.*503/);
