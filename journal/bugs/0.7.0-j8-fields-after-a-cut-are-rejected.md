@@ -27,7 +27,7 @@ The sets follow the places in a request's bytes, where a node of 0.6.0 does not 
 
 **Still rejected.** A line that gives a field again, with new ones beside it, since the voters see no values and cannot tell whether they agree.
 
-**Still open, as XJ8.** The two rows, and the half row, are told of but not mended. `RepeatedPointsTest.aPointThatIsCutBetweenTwoBodiesIsOneRow` shows it. One row would need the log to hold a point back from its queries until its last field has come, which no line says.
+**Still open, as [XJ8](0.7.0-xj8-a-cut-point-is-two-rows.md).** The two rows, and the half row, are told of but not mended. `RepeatedPointsTest.aPointThatIsCutBetweenTwoBodiesIsOneRow` shows it. One row would need the log to hold a point back from its queries until its last field has come, which no line says.
 
 **Cost.** About 3 bytes for each remembered point, and 1 for each line on its way. One node on four pinned cores took 6,000,000 points of 5,000 series, in bodies of 5,000, alternately with 0.6.0.
 It used 3.44, 3.54 and 3.88 µs of CPU a point, and 0.6.0 used 3.48, 3.46 and 3.60.
