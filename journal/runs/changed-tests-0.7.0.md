@@ -98,5 +98,8 @@ The second model made these, for the reasons in [their bug's file](../bugs/0.7.0
 | `PostgresClientsTest`, `PostgresAnswersTest`, `SelectedMarksTest` | So they are of JDBC's warnings. The others keep their order |
 | `InfluxClientTest`, `SecureClusterTest`, `WideSubscriptionTest` | A request that gets 503 is sent again |
 | `CommandsTest`, `UpgradeTest`, `InitTest`, `SecureClusterTest` | `status` and `/v1/ready` are asked again while they say "not ready", or no node has replied |
+| The console's `an alarm that backfills holds up no other` | It waits until the list is not stale, while the backfill still lasts |
+| The console's `a sink shows on the overview` | Its receiver begins to refuse once the sink has been seen running, since a `delayed` notice is a post too |
+| The chart's probes in `test_deploy.py` | Each may take 60 s, and not 5 s |
 | Kafka's connectors, and the commands that `ResumingTest` starts as processes | Their timeout is 120 s unless one is named |
 | `KafkaOutTest`, the two cases of a query that is long gone | They wait for the export's note of the query's end before they fence it |
