@@ -48,7 +48,7 @@ A's disk had no spell, but its host took 4 to 9 cores from both storms that ran 
 | Option | Result |
 |---|---|
 | **Leave a segment's upkeep to another thread** | Kept. See below |
-| Free a deleted segment 2 MiB at a time | Built, and not kept: `experiments/disk/freeing-in-steps.patch`. It cures the plain writers' 30 ms. But the storm was worse with it in three comparisons of three, and wrote less in the spells. Perhaps 200 small discards a second cost a busy host more than 7 large ones. The spells differ too much for that to be proof, but nothing showed a gain |
+| Free a deleted segment 2 MiB at a time | Built, and not kept: `experiments/disk/freeing-in-steps.patch`. It cures the plain writers' 30 ms. But the storm was worse with it in three comparisons of three, and wrote less in the spells. Perhaps 200 small discards a second cost a busy host more than 7 large ones. The spells differ too much for that to be proof, but nothing showed a gain. Two of the three were against 0.6.0, so the upkeep's change was in them as well |
 | Write over old segments | Not built. It would remove the same 30 ms, and the storm fails with no deletion. Whether it would shorten the spells was not tried on a disk that has them |
 | Write fewer bytes | Not built. Padding and syncs are part of the 7% that is not records. A record's columns are packed to their ranges. Feeder, substation and region follow from the meter in this benchmark, and coding for that would only fit the benchmark |
 
@@ -60,14 +60,15 @@ All three nodes hold the same bytes, so they should seal at about the same momen
 The index now goes with the commit that fills the segment. The summaries, deletions and the mark go to a queue of their own, in the same order as before. The writer waits for one sync, of the new file's name.
 Opening always made missing summaries again from their segments, and a file that outlives its summary is deleted again. So no format changed. `LabelledLogTest` counts the writer's syncs, and stops the upkeep at each step.
 
-`experiments/disk/slow_syncs.c` makes every sync 15 ms slower. One node had two cores of a shared VM, 400 queries, 100 producers and 8M/s for 25 s.
+`experiments/disk/slow_syncs.c` makes every sync 15 ms slower. One node had two cores of a shared VM, 400 queries, 100 producers and 8M/s for 25 s. The builds took turns, and the new one has the rest of this release too.
 
 | | An ack's p99, ms | A second's p99 of results, at the median | Worst 5 s |
 |---|---|---|---|
-| 0.6.0 | 159 | 209 | 242 |
-| With this, and with freeing in steps | 93 | 129 | 161 |
+| 0.6.0 | 159; 161; 154 | 209; 205; 192 | 242; 263; 265 |
+| With this | 105; 93; 97 | 155; 130; 128 | 208; 235; 199 |
+| With freeing in steps too | 93 | 129 | 161 |
 
-That helps where syncs are slow. It cannot help where the disk takes fewer bytes than are offered.
+That helps where syncs are slow. It was not timed by itself at 20M/s. It cannot help where the disk takes fewer bytes than are offered.
 
 ## What stands in the way
 
