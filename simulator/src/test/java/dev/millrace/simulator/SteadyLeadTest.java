@@ -10,6 +10,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -75,6 +77,19 @@ class SteadyLeadTest {
         scene.world.runFor(120_000);
 
         assertThat(changes()).isBetween(1, mostChanges);
+    }
+
+    @Test
+    void theLeadersPausesWhileItTakesInQueriesDoNotMoveIt() {
+        String queries = IntStream.range(0, 10_000)
+                .mapToObj(number -> "CREATE QUERY q" + number + " AS " + COUNT)
+                .collect(Collectors.joining(";"));
+        CompletableFuture<?> reply = scene.node(0).sql(queries, null);
+        pauseNowAndThen(leader(), 40, 60, 60, () -> !reply.isDone());
+        scene.await(reply);
+        scene.world.runFor(3_000);
+
+        assertThat(changes()).isZero();
     }
 
     @Test

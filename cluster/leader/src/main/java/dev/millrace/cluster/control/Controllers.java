@@ -41,6 +41,7 @@ public final class Controllers implements Control {
 
     private final Clock clock;
     private final Messenger messenger;
+    private final AgreedState state;
     private final ClusterView view;
     private final Reports reports;
     private final Progress progress;
@@ -65,6 +66,7 @@ public final class Controllers implements Control {
     public Controllers(Clock clock, Messenger messenger, AgreedState state, long shardBudget, boolean dealsEverything) {
         this.clock = clock;
         this.messenger = messenger;
+        this.state = state;
         view = state.view();
         reports = new Reports(clock, view);
         progress = new Progress(clock, messenger, view, state.producerProgress());
@@ -234,6 +236,6 @@ public final class Controllers implements Control {
 
     @Override
     public void reviewLead(Consensus raft) {
-        lead.review(raft);
+        lead.review(raft, state.hasLongRequest());
     }
 }

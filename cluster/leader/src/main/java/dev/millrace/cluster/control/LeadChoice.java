@@ -74,6 +74,9 @@ final class LeadChoice {
     /** When it last had no trouble. */
     private long contentAt;
 
+    /** A long request fills the leader's heap and cores first, so until then its waits say nothing of its host. */
+    private long busyUntil;
+
     LeadChoice(String address, ClusterView view, Reports reports, Races races) {
         this.address = address;
         this.view = view;
@@ -99,7 +102,8 @@ final class LeadChoice {
     }
 
     /** For each proposal. */
-    void review(Consensus raft) {
+    void review(Consensus raft, boolean hasLongRequest) {
+        busyUntil = hasLongRequest ? view.time() + RECOVERY_MS : busyUntil;
         Member self = view.member(address);
         if (self == null) {
             return;
@@ -134,7 +138,7 @@ final class LeadChoice {
         if (view.slow().contains(self.id())) {
             return ownDelayMs(self);
         }
-        boolean mayLeaveEarly = races.areOn() && reports.ownDelayMs(self) != Reports.COLD_MS;
+        boolean mayLeaveEarly = races.areOn() && view.time() >= busyUntil && reports.ownDelayMs(self) != Reports.COLD_MS;
         long hostMs = hostWaitMs.getAsLong() + reports.stolenPercent(self) / 2;
         return mayLeaveEarly && hostMs >= QUICKER_BY_MS && mayForgetSilences() ? hostMs : 0;
     }
