@@ -57,3 +57,24 @@ and leave it when their own differs: for a source that is awaited, a hold that i
 **Tests.** `ManyStreamsTest` and `IndexedTickTest`.
 
 **Cost.** A node keeps up to 2% of its heap of large ticks, until the cut has passed them.
+
+## In 0.7.0: a stall is logged once
+
+From level 10 a tick has one `SpellsChanged` for all the streams that got the same hold or mark, with their ids as runs. The rules still judge each stream, and `LikeSpells` packs their changes as the tick is made. A shard unpacks only its own streams.
+A stall of 10,000 streams is under 200 bytes, and `ManyStreamsTest.aStallOfAllStreamsIsLoggedOnce` passes.
+
+**The log was the smaller part.** A profile of real nodes with only that change showed what feeds a stall. Each sign was a pass over all of a node's streams, on every voter and again on the leader, and signs pile up while ticks are slow.
+So a tick now follows each such sign once however often it came, and the leader does the same. Whether a stream is live was found by its name, which was 17% of the leader's samples, and is now a set of ids.
+
+Three nodes shared three cores, with 9,990 streams, a query on each and 300 requests a second. That alone took 2.3 cores. All nodes were then paused eight times for 1 s. Each row is one run.
+
+| Build | A profiler takes the spare CPU | Acks in each 10 s after the pauses, of 3,000 | Ready after a full restart |
+|---|---|---|---|
+| Before | No | 2,839, 2,968, 2,984 | 68 s |
+| Both changes | No | 2,833, 2,965, 2,956 | 58 s |
+| Only the packing | Yes | 533, 692, 522 | 75 s |
+| Both changes | Yes | 1,270, 2,317, 1,109 | 55 s |
+
+So with CPU to spare no gain shows, except that the pauses put 2 MB on each disk where they had put 8. With none, the cluster was still not ready 30 s after them. The cluster that never became ready was not reproduced.
+
+**What is left.** Each node still notes a stall for each stream, a few times a second. In the last row the holds' rules were 14 to 18% of the Java samples, and the windows 37 to 55%. To end that, streams would have to share one record, as weighed above.
