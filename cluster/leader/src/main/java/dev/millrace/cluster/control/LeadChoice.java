@@ -138,7 +138,8 @@ final class LeadChoice {
         if (view.slow().contains(self.id())) {
             return ownDelayMs(self);
         }
-        boolean mayLeaveEarly = races.areOn() && view.time() >= busyUntil && reports.ownDelayMs(self) != Reports.COLD_MS;
+        boolean mayLeaveEarly =
+                races.areOn() && view.time() >= busyUntil && reports.ownDelayMs(self) != Reports.COLD_MS;
         long hostMs = hostWaitMs.getAsLong() + reports.stolenPercent(self) / 2;
         return mayLeaveEarly && hostMs >= QUICKER_BY_MS && mayForgetSilences() ? hostMs : 0;
     }
