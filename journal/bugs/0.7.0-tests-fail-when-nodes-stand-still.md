@@ -24,6 +24,6 @@ A statement is still never sent again after its first 4 s, since its sender may 
 
 **What can still fail,** by reading. A PostgreSQL client's statement is in doubt if three nodes stop for over 4 s while it is on its way, and then elect another leader. So is a write of line protocol with no timestamp that is on its way through such a stall.
 A few tests keep results for only 1 s, and need their reader to come in that time.
-Three of the console's tests wait a minute for a healthy cluster, and failed when stalls were at most 6 s apart throughout. The tests of `server`, the chart's and the promise checker's run were not tried with stalls.
+Three of the console's tests wait a minute for a healthy cluster, and failed when stalls were at most 6 s apart throughout. The chart's tests, the marked tests of open bugs and the promise checker's run were not tried with stalls.
 
 **The conformance run's stall of 35 s,** in the same CI run, comes after `kill-all`, and is not new. With three nodes on four cores, 0.6.0 stalled for 16.7 s and this release for 16.6 s. With other tests on those cores they stalled for 22.9 and 27.0 s. Each is one run.
