@@ -57,7 +57,8 @@ On 300 two-core machines the lead did not move in 5 minutes of load. It moved tw
 ## What it costs
 
 - Where all hosts pause for 200 to 600 ms, the ticks now stop for over 400 ms 6 to 14 times in 120 s, and before they never did. An election among 16 idle simulated nodes is nearly free, so there it did help. On 240 real nodes most changes came with a stop of 460 to 710 ms even before any load, and a serving node's pause of that length marks windows in any case.
-- On such hosts a leader that freezes or is cut off is replaced after twice the common stall, and at most 2 s.
+- A short spell of stolen time is now borne. In one run of `simulator/storm --nodes 48 --cores 2 --rate 2e5 --seconds 30 --noisy --producers 200 --queries 500`, 3 changes became none, and the worst 5 s went from 311 to 341 ms.
+- On hosts that all pause, a leader that freezes or is cut off is replaced after twice the common stall, and at most 2 s.
 - A robbed leader stays if three of the four other voters were half as slow in the last minute, or while they led in the last ten. If a second leader is robbed just after the first, it stays for 2 s, and for longer if the first has recovered.
 
 ## Two things that the simulator showed meanwhile
