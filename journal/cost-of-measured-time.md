@@ -47,6 +47,15 @@ are written and merged, and each is merged once more when its pane is released. 
 4. **Waiting panes** grew their hash tables from nothing each second, and looked keys up one by one. They now expect the last pane's size, and fetch in runs. Merging went from 95 to 79 ns, and from 189 to 111 for a million groups.
 5. **Results waited for rows that they did not need.** A shifted lane now puts those entries off until its other epoch. That saves no work, and was not timed alone.
 
+`TimeBenchmark` was not tuned to. Its rows are up to 1.5 s out of order, and one in a hundred is late. These are single runs side by side, in ns a record.
+
+| Kind | Before | After |
+|---|---|---|
+| `arrival` | 26 | 28 |
+| `clock` | 114 | 75 |
+| `data` | 196 | 101 |
+| `clock-zone` | 113 | 31 |
+
 ## Options that were dropped
 
 | Option | Result | Why not |
