@@ -25,7 +25,7 @@ One that is full for 10 s, grows in both halves of that time and is over 10 s ol
 |---|---|---|
 | In the simulator the forks read in lumps, with up to 13 s between them | Room came back one epoch at a time, and the producer filled it within one epoch. That epoch then took 5 s or more to read | The bound also rises at no more than twice the pace of reading. The lag was then 1 to 6 s, and 10 s at worst |
 | On paper, that pace could hold a stream back without its backlog being full, so the bound would be lifted in front of a waiting flood | | It stays while the stream stands at its bound in three samples of four. One that gets all it wants stands there half of the time at most, so a bursty stream cannot keep its own bound going |
-| A real node with no warm-up refused rows for 25 s, at a load that its forks held once they were compiled | They did lose ground for 10 s, and were 8 s behind | The backlog must also be over 10 s old. That case was not run again |
+| A real node with no warm-up refused rows for 25 s, at a load that its forks held once they were compiled | They did lose ground for 10 s, and were 8 s behind | The backlog must also be over 10 s old. A later build did not fall so far behind there, so that was not put to the test |
 
 ## On a real node
 
@@ -45,5 +45,9 @@ The same rules on arrival time took the whole storm with no lag and no refusal.
 
 In that run 4.5 million of 35 million rows were late, since the producers kept them for longer than a hold lasts. With no bound they would have counted, in windows that came later. So on measured time the bound trades complete results that are ever later for
 marked ones that are at most some tens of seconds late, and for a log that can expire. That is why it waits for 10 s of evidence.
+
+A later build held that whole storm with no refusal, so the last run had twelve rules and 350,000 rows a second, which its forks could not hold even in the calm. Their lag never passed 20 s. But the stream went round a cycle of about 55 s:
+the bound held the producers back until they were 20 s behind, the forks then caught up at once, presumably because late rows cost them little, the bound was lifted, and they fell behind again. `status` was ready for 15 to 30 s of each cycle. Late rows were not counted in that run.
+The likely reason is that such rules cost by their groups and windows more than by their rows, so that fewer rows save little. A lasting overload on measured time thus leaves stretches of rows out of all the stream's windows, and not an even share.
 
 It does not act for a minority of a stream's queries, however many those are, nor for a derived stream. A new leader lifts the bounds, and needs 10 s to set them again.
