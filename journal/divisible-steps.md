@@ -55,9 +55,9 @@ and `Log.tryJoinsOn`. `Decision.RowsAllowed` must stay readable for old logs.
 
 ## What is left
 
-- A founding shard takes no parts. It sheds into forks, and a query on measured time never rejoins. With the guesses gone, a fast load of history sheds sooner than it did. That is Y1.
+- A founding shard takes no parts. It [allows for a surge](surges-and-rejoining.md) of up to 32 seconds, and sheds the rest into forks, from which plain windows rejoin.
 - Entry nodes go on folding live batches for a fork that works in parts, and it drops those partials.
-- Forks of one stream each read the log by themselves. One pass for all of them would serve Y1 too.
+- Forks of one stream each read the log by themselves.
 - A fork finds out that it needs parts by failing, which costs one to three restarts from its checkpoint.
 - Windows on `accepted_at` and plain alerts are not divided, since nothing of theirs closes inside an epoch.
 - The cut of a hold by its growth still extrapolates one jump in size, so it may give up a source whose rows would have fitted.

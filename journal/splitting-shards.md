@@ -75,7 +75,7 @@ The others were 116 ms later at the p99. Their windows closed 30 ms later, behin
 ## What is not done
 
 - State that does not fit could be kept on disk and worked in turns. Such a query is stopped instead.
-- Slices never merge with each other. A query rejoins whole, through an understudy, so alarms and measured time stay in their forks.
+- Slices never merge with each other. A query rejoins whole, through an understudy, so alarms stay in their forks. Windows on measured time [came later](surges-and-rejoining.md).
 - Some seeds still fail: see `simulator.md`. Two guesses at why the folds passed their share were wrong: open partials kept by each
   family, and the memory set aside for finishing them. It was the row blocks.
 - A shard splits by counted work and state, and moves by backlog. Lateness alone splits nothing: it does not say which fold to move.
