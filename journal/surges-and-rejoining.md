@@ -49,11 +49,17 @@ Reruns are not shared. Forks take turns for memory and drift apart by many secon
 
 ## On real processes
 
-FIGURES
+One node with a heap of 2 GiB on four cores of a busy machine, 2,000 rules, and pauses of 8 s.
+
+| Run | Outcome |
+|---|---|
+| Three pauses at 1.9 to 2.4 million rows a second, on the clock, three times | No fork. Results were current at the first look, 20 s after, eight times, and after 37 s once. The node used 40 to 44% of the cores before, and 33 to 44% after the last |
+| Ten pauses 30 s apart at 2.4 million, on the data, once | No fork and no late row. It used 2.0 cores before, and 1.7 to 2.1 after each of the first eight. After the ninth it was still working off a backlog, on 3.3. Results were current 16 s after the tenth |
+| 0.6.0 with 32 forks after one pause, then upgraded, once | Results were current 440 s after `finalize`, having been up to 390 s behind, on 1.7 cores against 1.8 before the pause. An unplanned stall near the end made 7 forks for want of room |
 
 ## What is left
 
 - Alarms, patterns, sequences and readers of results never rejoin. That needs a merge of checkpoints.
-- A hold keeps the watermark at its start until the whole backlog has landed. At these loads that can fill the room, so the hold is cut, and 11 to 13 million rows came late in each stall of one run. One that trailed the slowest producer would need far less.
-- A late crowd is slow to start. Each fork's first five turns claim a whole piece of memory, so only three run at once.
+- A hold keeps the watermark at its start until the whole backlog has landed. At these loads that can fill the room, so the hold is cut, and 5 to 25 million rows came late in each pause of the first row above. One that trailed the slowest producer would need far less.
+- A late crowd reads its backlog at only 15 to 65 million rows a second in all, with cores to spare. The likely causes are the turns, of which only three run at once until a fork has had about five, and the share of memory for folds, which was often at its limit.
 - A storm on arrival time still splits by the groups that it reads. Those queries rejoin as before.

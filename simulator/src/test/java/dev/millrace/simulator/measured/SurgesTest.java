@@ -31,7 +31,7 @@ final class SurgesTest {
 
     /** Many small queries, or a few large ones that give all their rows. */
     @ParameterizedTest
-    @CsvSource({"accepted_at, 24, 300, false", "ts, 24, 300, false", "accepted_at, 2, 3000, true", "ts, 2, 3000, true"})
+    @CsvSource({"accepted_at, 40, 300, false", "ts, 40, 300, false", "accepted_at, 2, 3000, true", "ts, 2, 3000, true"})
     void stallsInARowMakeNoFork(String followed, int queryCount, int meterCount, boolean givesAll) {
         begin(followed, queryCount, meterCount, givesAll);
         goLive();
@@ -64,7 +64,7 @@ final class SurgesTest {
 
     @Test
     void historyAtTenTimesTheClockMakesNone() {
-        begin("ts", 24, 300, false);
+        begin("ts", 40, 300, false);
         firstStamp -= 9 * 86_400_000L;
         desk.world.every(100, () -> sendThrough(Math.min(50, sentSeconds + 1)));
 
