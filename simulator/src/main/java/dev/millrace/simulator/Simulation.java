@@ -160,6 +160,9 @@ public final class Simulation {
         await(
                 "the cluster mends",
                 () -> nemesis == null || nemesis.isMended() ? List.of() : List.of("a lost disk or node"));
+        if (nemesis != null) {
+            await("the drained nodes are declared lost", nemesis.declareSwitchedOffLost());
+        }
         sitOutClockDoubt();
         AtomicBoolean ready = new AtomicBoolean();
         operator.whenReady(() -> operator.whenStatus(this::keepsTime, () -> {

@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * Faults that lose stored data, and changes of membership. The promises cover the loss of one disk, so after each of
@@ -28,6 +29,10 @@ final class Losses {
     private final Spells spells;
     private final Operator operator;
     private final BadDisks badDisks;
+
+    /** Those that were drained and then killed, and have yet to be declared lost. */
+    private final List<Host> switchedOff = new ArrayList<>();
+
     private boolean mended;
     private boolean hadSpareCopies;
     private boolean allowed = true;
@@ -50,6 +55,13 @@ final class Losses {
 
     boolean isMended() {
         return mended;
+    }
+
+    /** A drained node that is killed, and not stopped, is waited for until the operator declares it lost. Gives those that still are. */
+    Supplier<List<String>> declareSwitchedOffLost() {
+        List.copyOf(switchedOff)
+                .forEach(host -> operator.setStanding(host, Member.Standing.LOST, () -> switchedOff.remove(host)));
+        return () -> switchedOff.stream().map(Host::address).toList();
     }
 
     /** Flipped bits can lie unnoticed while the cluster is ready, so only one disk in a run gets any. */
@@ -174,6 +186,7 @@ final class Losses {
                             status -> Operator.stateOf(victim, status).equals("drained"), () -> {
                                 fleet.note(victim + " is drained, and is switched off");
                                 fleet.takeAway(victim);
+                                switchedOff.add(victim);
                                 done.run();
                             }),
                     done);

@@ -8,6 +8,7 @@ import dev.millrace.simulator.fleet.Host;
 import dev.millrace.simulator.fleet.Operator;
 import dev.millrace.simulator.history.History;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Draws which faults a run has and how often, and aims them. */
@@ -65,6 +66,11 @@ public final class Nemesis {
     /** Whether the cluster has got over its last damaged disk or lost node. */
     public boolean isMended() {
         return losses.isMended();
+    }
+
+    /** See {@link Losses#declareSwitchedOffLost}. */
+    public Supplier<List<String>> declareSwitchedOffLost() {
+        return losses.declareSwitchedOffLost();
     }
 
     /** Whatever state the other faults have left, it must survive the loss of any one disk and of all memory. */
