@@ -54,11 +54,24 @@ class Trial:
         return (self._cpu_s() - before) / (time.time() - began) / len(os.sched_getaffinity(0))
 
     def raise_load_to(self, share):
-        """The compilers are busy after each rise, so a rate is judged only once it has stood for a while."""
-        while (busy := min(self.busy_share(2) for _ in range(2))) < share or (busy := self.busy_share(15)) < share:
-            self.load.rate = int(self.load.rate * min(1.5, max(1.05, share / busy)))
-        if self.behind_ms() > _CURRENT_MS:
-            raise ClusterError(f"it does not hold {self.load.rate:,} rows a second to begin with")
+        """The compilers are busy after each rise, so a rate is judged only once it has stood for a while.
+
+        A shard or the gateways may be full before the cores are. It then stays at the last rate that held.
+        """
+        held = self.load.rate // 2
+        while True:
+            busy = min(self.busy_share(2) for _ in range(2))
+            busy = busy if busy < share else self.busy_share(15)
+            if self.behind_ms() > _CURRENT_MS:
+                break
+            if busy >= share:
+                return
+            held = self.load.rate
+            self.load.rate = int(held * min(1.5, max(1.05, share / busy)))
+        print(f"It does not hold {self.load.rate:,} rows a second, so the load may fill less of the cores", flush=True)
+        self.load.rate = held
+        if self.seconds_until_current(0)[0] is None:
+            raise ClusterError(f"it does not hold {held:,} rows a second to begin with")
 
     def behind_ms(self):
         """On arrival time a backlog makes no window late, so the gateways' own counts too."""
