@@ -1,4 +1,4 @@
-# Y2: a restart makes a busy cluster late on measured time (partly open, in D3)
+# Y2: a restart makes a busy cluster late on measured time (open, in D3)
 
 **Found by** a model that ran the storm on 0.6.0 with faults.
 
@@ -20,7 +20,7 @@
 
 ## The causes
 
-1. **Measured time cost twice what arrival time does,** so the cluster had no room. That was mended apart, by lanes that end where such windows close.
+1. **Measured time cost twice what arrival time does,** so the cluster had no room. That was lessened apart, by lanes that end where such windows close.
 2. **The returning node's warm-up took 40% of the shared cores for 25 s.** It runs at a low priority, which was taken to be enough. But each node is a session of its own, and Linux's autogroups divide the cores evenly among sessions before any priority counts. Containers on one host are divided likewise.
 3. **A hold stops the watermark altogether,** for as long as any producer is about a second behind. So acks that take a second make results 20 s late, and then the hold runs out, and the rows that are still behind are late.
 4. **The load's end adds 15 s.** After a stall, a steady producer is awaited until it is on time again, has said that it has finished, or has been silent for 15 s. The storm's producers said nothing, so a stall in the load's last seconds added that to the worst delay.
@@ -35,12 +35,27 @@
 | Late results slow the intake through credit | Shards were at most 0.4 s behind. The folds' own queues were the wait |
 | The proofs of progress made a fault dearer | Not on arrival time. See below |
 
-## The fix
+## The change to the warm-up
 
 A node measures what other processes take of the cores that it shares. If that is over 40%, it begins no warm-up until its first tick, since only then does it know whether records flow. If they do, and the cores are over 85% full, the warm-up ends for good.
 A node with cores of its own, and a cluster that takes no records, warm up as before.
 
 **What it costs.** Such a node is ready after about 15 s and not 27, and takes its first requests in cold code. Its compilers and its catching up still take about two cores.
+
+On five shared cores, with 15,000 or 18,000 queries, 400 producers and 2 million records a second, three runs then had no late row. Their worst seconds were 811 to 935 ms after the kill, and 651 to 819 after the return.
+They had the cheaper measured time too, so the change's own gain is not known.
+
+## The full storm still collapses
+
+These are of commit cf0aa4493 on a quiet 32-core VM, with `bench storm --nodes 3 --warmup 20 --seconds 40 --time measured --fault kill --fault-role leader` and 8 cores for the nodes. The pairs ran side by side. No result was wrong or missing.
+
+| Records a second | The warm-up | The worst 5 s, ms | Records late | Acks stalled from the kill, ms |
+|---|---|---|---|---|
+| 2 million, alone | Gives way | 47,615 | 30 million | 36,328 |
+| 2 million | Gives way; does not | 39,167; 27,647 | 25; 28 million | 30,388; 37,124 |
+| 4 million | Gives way; does not | 31,231; 38,911 | 22; 53 million | 25,877; 31,158 |
+
+**The collapse now begins at the kill, and not at the return.** On 9f02878b5 a kill stalled acks for about a second, in shorter storms. So this may be a regression since then. It has not been traced, and it is where to begin.
 
 ## What a fault costs beside 0.6.0
 
@@ -71,6 +86,17 @@ These are the seconds until results were current. A star says that rows were lat
 | The data's watermark, few | 0 | 0 | 29 | **Still 8 s behind after 54** | Not reached |
 
 The last row's four queries share one shard. We think that this shard, and not the cores, is its limit, but did not trace it. In the simulator a row also costs about four times as much when the watermark follows the data.
+
+Three real nodes shared three cores of a busy machine with the checker, on commit bd9905ecb. Each row is one run of one round, with 20 or 40 s of rest and not five minutes.
+
+| Real processes | The leader is killed | One is paused | All are paused | All are killed | A surge |
+|---|---|---|---|---|---|
+| Arrival time, many queries | 0 | 1 | 27 | **Still 10 s behind after 114** | Not run |
+| The clock's watermark, many | 10 | 1 | 22* | 37* | 31* |
+| The data's watermark, many | 0 | 1 | 16 | 41* | 40* |
+| The data's watermark, few | 8 | 4 | 35 | **100*** | Not run |
+
+No query stopped, every row counted once, and the CPU came back within a fifth. In the first row the checker's own gateways may have been the limit. Few queries on arrival time and on the clock's watermark were not run, nor ten disturbances in a row.
 
 ## What is open
 
