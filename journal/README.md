@@ -47,12 +47,18 @@ Each file here records one design decision: the problem, what was tried and meas
 - [reserves](reserves.md): Reserves: 1,000 nodes on one box
 - [slow-hosts-on-one-machine](slow-hosts-on-one-machine.md): Stolen time on one machine, and the trace of slow seconds
 - [where-the-time-goes](where-the-time-goes.md): Where the storm's time goes on 300 machines, and which ones are last
+- [the-storm-on-fleets](the-storm-on-fleets.md): The storm on 48, 300 and 1,008 nodes, and each race alone
+- [homes-for-subscribers](homes-for-subscribers.md): Homes for subscribers
+- [steady-lead](steady-lead.md): When the lead moves
 
 ## The storm on a few nodes
 
 - [storm-on-a-cluster](storm-on-a-cluster.md): What stood between the baseline and a fast storm
 - [peak-rate](peak-rate.md): What limits the storm's rate on 8 cores
 - [storm-at-thirty-million](storm-at-thirty-million.md): The storm at 20 to 30 million records a second
+- [lasting-storm](lasting-storm.md): Why the storm at 20 million records a second does not last
+- [overload-on-shared-cores](overload-on-shared-cores.md): Three nodes offered twice what they hold
+- [cost-of-measured-time](cost-of-measured-time.md): The cost of measured time
 - [cpu-by-cause](cpu-by-cause.md): Cores by cause, and delay by stage
 - [fixed-costs](fixed-costs.md): What is left of a node's fixed cost
 - [crew](crew.md): A crew that folds, and a front that closes
@@ -125,6 +131,8 @@ Each file here records one design decision: the problem, what was tried and meas
 - [sick-machines](sick-machines.md): One sick machine: whom a stream waits for, and when the wait ends
 - [awaited-producers](awaited-producers.md): Whom a stream waits for, in 0.7.0
 - [divisible-steps](divisible-steps.md): A step on measured time is divisible
+- [surges-and-rejoining](surges-and-rejoining.md): Being late makes no forks, and forks go back
+- [forks-that-lose-ground](forks-that-lose-ground.md): Refusing for forks that lose ground
 - [weak-marks](weak-marks.md): Marks of two strengths
 - [lost-lines-after-a-hold](lost-lines-after-a-hold.md): `lost` lines long after a hold, in a test of partitions
 - [clock-steps](clock-steps.md): Clock steps
@@ -133,6 +141,7 @@ Each file here records one design decision: the problem, what was tried and meas
 
 - [sql-compiler](sql-compiler.md): Compiling SQL: a small ANTLR grammar, one statement at a time
 - [alarms](alarms.md): Alarms
+- [layered-alarms](layered-alarms.md): An alarm means the same however it is layered
 - [alarm-edges](alarm-edges.md): Alarms at the edges: gaps, empty windows, old readings and tables
 - [bounds-on-incomplete-windows](bounds-on-incomplete-windows.md): Bounds on an incomplete window
 - [quiet-alarms](quiet-alarms.md): Alarms that keep no key are not woken

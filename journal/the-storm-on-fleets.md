@@ -131,3 +131,19 @@ Between them ran the storm of 210 s in which races were switched, whose median s
 So the storm is about nine times its limit. The tail is short now, and machines mostly wait for the hop before, each of which costs 5 to 10 ms in these tunnels where the limit counts one.
 
 In the first second the leader made no tick for 92 ms, while it met 1,000 new producers, and the homes' cores were full with first folds and compiling. One home's fold ended at 103 ms, and no shadow raced it, since shadows begin only once the leader has seen eight nodes fold.
+
+## 1,008 nodes
+
+They ran as 0.6.0's did: 12 on each of 84 four-core VMs, each with 1,000 MiB, the serial collector, the quick compiler only and no warm-up. This is one run of 7c0757d7, at 0.4M to 2M records a second for 30 + 40 s, with no fault, at seed 91061.
+
+| | Now | 0.6.0, with a rack's power cut |
+|---|---|---|
+| Changes of leader | 3 in 4 minutes, all by a leader that found itself slow | 74 in 8 minutes |
+| The storm's worst 5 s; the calm's | 3,679; 5,023 ms | 2,799; 4,319 |
+| Windows marked | **99%** | 98% |
+
+So the lead is far steadier, and nothing else is better. The marks are true: requests waited for up to 4.7 s, the ticks stopped for 0.4 to 2 s again and again, and the nodes had 4,153 pauses of over 100 ms.
+The median host was half idle and lost 4% of its time, but a tenth lost over 20%, and 438 nodes counted as robbed. Ticks alone took 36 of the nodes' 91 cores. With so many robbed, 119 nodes folded, and subscribers spread too: each replica had about 365 peers.
+What stands in the way is the serial collector's pauses on every node that serves, and that every node applies every tick. We did not try fewer, larger nodes, or another collector.
+
+An earlier run of 240 nodes on 48 two-core VMs, before the lead's new rules, had no idle time and collapsed at 0.4M/s. It showed the causes of [the lead's changes](bugs/0.7.0-y7-the-lead-never-settles.md).

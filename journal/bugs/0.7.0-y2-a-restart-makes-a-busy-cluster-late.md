@@ -57,6 +57,9 @@ These are of commit cf0aa4493 on a quiet 32-core VM, with `bench storm --nodes 3
 
 **The collapse now begins at the kill, and not at the return.** On 9f02878b5 a kill stalled acks for about a second, in shorter storms. So this may be a regression since then. It has not been traced, and it is where to begin.
 
+Two later runs of 7c0757d7, with 8 cores for the nodes on a shared machine, did not collapse at the kill: it stalled acks for 1.5 and 0.3 s. Both were 23 to 26 s late after the return, with no late row.
+In the second, the returning node took 3 to 5 of the 8 cores for 8 s before it took a record, about 2 of them in its compilers. The others then answered late, a hold began, and intake fell to a third while requests waited for credit. The hold outlasted the load.
+
 ## What a fault costs beside 0.6.0
 
 Three storms ran side by side on a quiet 32-core VM, each with three nodes on 8 cores and 2 million records a second, which made all of them slow. The releases ran alternately. The figure is the worst second's p99, in ms.

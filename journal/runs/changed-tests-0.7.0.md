@@ -112,4 +112,5 @@ The second model made these, for the reasons in [their bug's file](../bugs/0.7.0
 | `RobbedHostsTest` | A window is on time while any one replica is paused, where it was while any two were. The two cases of second feeds went, with `SecondFeedTest` | No. [Those races were deleted](../the-storm-on-fleets.md#each-race-alone) |
 | `WindowAlarmTest`, `NewAlarmsTest`, `LostEndTest`, `RandomStack`, `SourceLossesTest`, `MeaningSqlTest` | Alarms that could never clear say `CLEAR WHEN FALSE`, one loses a `PER` that is now refused, and one notice became a refusal | Not read by another |
 | The simulator's layered alarm | It reads `n + 0 * ids`, so that its reference need not know of empty rows | No random seed now meets an alarm's empty row. `LayeredAlarmsTest` and one test of a restart do |
+| `EarlierRowsTest`, `CountedOrToldTest` | With the new lanes, one row is sent 600 ms later and not 400, and one case gets an explicit replacement where its dice no longer draw one | Not read by another |
 | `ManyStreamsTest` | It passes, and has lost its mark | Real nodes with no CPU to spare still recover slowly, and no test shows that |
