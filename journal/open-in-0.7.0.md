@@ -6,21 +6,26 @@
 
 | Order | Bugs |
 |---|---|
-| First | XV2, XV4 and XV5: alarms that never clear, or that raise against a lifted limit |
-| Then | JD2, JD3, XZ11, XZ13, XZ14, XZ15, XJ8, XV6, XQ1, XQ4 to XQ7, XU6 and N3 |
+| First | XQ1, whose fix is `experiments/logged-episodes.patch`. It also mends three faults of episodes' labels that have no marked test. XJ8 [can have no exact fix](bugs/0.7.0-xj8-a-cut-point-is-two-rows.md) |
+| Then | JD2, JD3, XZ11, XZ13, XZ14, XZ15, XV6, XQ4 to XQ7, XU6 and N3 |
 | Last | XV7, XQ8, XZ16, W61, W65 and W97 |
 
-- An alarm over a query that takes `SUM(kw)` and `MAX(rating)` by a table's name is probably still held back in its first window. That was not run.
+- An alarm over `HAVING SUM(kw) > MAX(rating)` is probably still held back in its first window. If one request removes a `HAVING` and replaces the alarm over it, hidden rows may pass for empty windows until the takeover. Neither was run.
+- Seeds 26 and 96 with `--delays` each leave a window unmarked. They look like JD3 and JD2, and were not traced.
 - Two sinks of one alarm doubled its alert once, when a shelf ended.
 - At 19a44665, `MeasuredPatternsTest.underFaults[6]` gave a pattern `late` notices with too low counts, such as 13 for 33. That seed passes on later commits, which may only take another course.
 - Seeds 690002, 690006, 690015, 690021, 690105, 690106 and 690204 of the promise checker are unexplained.
 
 ## Stops and delay
 
-- XY1, Y2 and the storm's targets: queries on measured time fall behind. [The divisible step](divisible-steps.md#what-is-left) lists what it leaves, and it makes a fast load of history shed into forks sooner.
-- XY4, XY8, XF10, XF11, XL1, XM3, XU5 and XU9.
-- Y7, the changes of lead on 1,008 nodes, has no test. Nor has the long stall of every rolling upgrade, or the marks of a rack's partition.
-- L51, whose [one attempt](bugs/0.7.0-l51-voters-vouch-for-a-folder.md) was unsafe. B9, H13 and N21 were not begun.
+- **Y2.** A node's loss or return still makes the full storm on measured time over 20 s late, and can make rows late. [A hold should trail](bugs/0.7.0-y2-a-restart-makes-a-busy-cluster-late.md#what-is-open) the slowest awaited producer, and not stand still. The rule of recovery fails for a few large queries on the data's watermark, and once on arrival time after all nodes were killed.
+- [Rejoining](surges-and-rejoining.md#what-is-left) leaves out alarms, patterns and readers of results. An upgraded cluster with 64 forks was never seen to heal.
+- [The bound on a stream](forks-that-lose-ground.md) whose forks lose ground makes rows late on measured time, and a load that never fits goes round a cycle of about 55 s.
+- [The storm's targets](#the-storms-targets), of which none is met whole.
+- XY8, XF10, XF11, XL1, XM3, XU5 and XU9. An alarm on records that shares its fold with an alert is still taken whole.
+- Each node still notes a stall for each of its streams (B9). With 10,000 on full cores, a cluster was not ready 30 s after eight pauses. No marked test shows that.
+- The long stall of every rolling upgrade has no test, nor have the marks of a rack's partition.
+- L51, whose [one attempt](bugs/0.7.0-l51-voters-vouch-for-a-folder.md) was unsafe. H13 and N21 were not begun.
 - A live query in a fork that is fatal to learn must be [dropped](dropping-a-query-that-cannot-be-learnt.md) before its stream's next record.
 - `status` does not name a node whose certificate has expired.
 - Python's `append` takes a list, and the whole producer then fails.
@@ -30,13 +35,15 @@
 
 - [The judge](judge-of-marks.md) has not had its 500 simulated seeds and five real ones. It knows no layers, joins or timers, and has replaced no older check. Its real runs had needless marks, which are untraced.
 - [Some checks are looser](runs/changed-tests-0.7.0.md#looser) than in 0.6.0, and those that 0.6.0 loosened have not been put back.
-- No full promise check has run on this release, and nothing has run on many machines.
+- No full promise check has run on this release, and no fault has been tried on many machines.
+- Nobody but their authors has tested the shifted lanes, the paned keys, surges, rejoining, the bound on a stream, the lead's rules, the packed spells, the segments' upkeep, subscribers' homes or layered alarms. No roll from 0.6.0 has run since they came, and no test checks that level 9 keeps the old lanes.
+- `SerialRun` of the simulator seems not to know that clocks which step forward make a new query's windows partial. `MeasuredSimulationTest` failed once so, at seed 6. `SinksOfManyTest.anAlarmThatIsBehind` and `RecoveryRuleTest` also depend on their seeds' course.
+- Seeds 4, 25 and 6000000 each failed `Prompt` once, at commits that were not kept. That may have been the drained nodes of [the simulator's operator](runs/changed-tests-0.7.0.md#changed-in-the-work-on-speed), and was not traced.
 - The last roll from 0.6.0, back and forward, had only 20,000 records a second and 1,000 queries. It kept every check, with a worst p99 of 281 ms. One at the usual 2 million, beside the whole test suite, had results 43 s late and ended when a node did not give its level.
-- The cost of a killed or frozen node to the storm has not been measured since the proofs of progress. Nor has the storm on arrival time at 20 million records a second.
+- Pauses on measured time may cost more than in 0.6.0, and the landed log was never timed at 20 million records a second.
 - Nobody has tried to break the fixes of Z5, Z6 and Z8 to Z12, of J12, U2, U5 and U7 to U10, or of F7 to F9.
 - Most tests of the fixes to tables and to memory were written with the fix. Only their outside scripts were seen to fail before it.
 
 ## Code to delete
 
 - The guesses before the divisible step, and the old trials of incomplete windows, run only at level 9.
-- The refusals of statements below level 9 can no longer be reached.
