@@ -629,6 +629,25 @@ class LostEndTest {
         assertThat(losses().get(0).to()).isEqualTo(from + 4000);
     }
 
+    /** The input trails the log, and has a row in each window, so it gives no {@code lost} line to pass on. */
+    @Test
+    void norDoesAReaderThatIsReplacedBeforeItsInputHasPassedOne() {
+        scene.sql(0, """
+                CREATE STREAM m (ts TIMESTAMP, WATERMARK FOR ts AS accepted_at - INTERVAL '10' SECOND);
+                CREATE QUERY n AS SELECT COUNT(*) AS n FROM HOP(m, ts, INTERVAL '1 s', INTERVAL '60 s') GROUP BY window_end;
+                CREATE QUERY many AS SELECT n FROM n WHERE n > 1""");
+        scene.world.runFor(150_000);
+        Bytes row = Bytes.of(("ts\n" + scene.world.wallMs() + "\n").getBytes(StandardCharsets.UTF_8));
+        scene.await(scene.node(0).ingest("m", RecordFormat.CSV, row, null));
+        restore(backUp(3));
+        scene.sql(0, "CREATE OR REPLACE QUERY many AS SELECT n FROM n WHERE n > 2");
+        scene.world.runFor(40_000);
+
+        long lastEnd = ((Node) scene.node(0)).view().losses().latestAt() / 1000 * 1000;
+        assertThat(windowsOf("many")).isEmpty();
+        assertThat(losses()).anyMatch(lost -> lost.from() < lastEnd && lastEnd <= lost.to());
+    }
+
     /** Its first window in the lost stretch has a row from before it. */
     private void assertNoLostLineCoversAResultOf(String windows) {
         scene.sql(0, "CREATE QUERY n AS SELECT COUNT(*) AS n FROM " + windows + " GROUP BY window_end");

@@ -1,6 +1,8 @@
 package dev.millrace.cluster.view;
 
+import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.time.Gap;
+import dev.millrace.engine.time.rules.Level10;
 import dev.millrace.engine.time.rules.Level6;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -107,19 +109,41 @@ public final class NamedLosses {
      * given those windows under the same name, and a cursor does not show which it came from.
      */
     public List<Gap> missedBy(QueryInfo query, ClusterView view) {
+        if (query.registration().takesOver()) {
+            return missedByHeir(query.registration(), view);
+        }
         if (all.isEmpty()
                 || !(query.clock() instanceof WindowClock.Held held)
-                || query.registration().takesOver()
                 || query.startsAt() < view.rulesChangedAt(Level6.NEW_QUERIES_ARE_TOLD_OF_MISSED_LOSSES)) {
             return List.of();
         }
-        long resumedAt = all.stream()
-                .filter(loss -> loss.shard() == null && loss.at() <= query.startsAt())
+        long lostBefore = held.unheld().endAt(lastResumedBy(query.startsAt()), view);
+        return lostBefore > query.givesEndsAfter() ? List.of(new Gap(query.givesEndsAfter(), lostBefore)) : List.of();
+    }
+
+    /**
+     * A reader of results takes over where its derived stream stands, which trails the log. So it may give windows of a lost end that only the
+     * life before it was told of.
+     */
+    private List<Gap> missedByHeir(RegisteredQuery heir, ClusterView view) {
+        long resumedAt = lastResumedBy(heir.startsAt());
+        if (resumedAt <= Math.max(0, heir.completeFrom())
+                || heir.startsAt() < view.rulesChangedAt(Level10.REPLACED_READERS_TELL_OF_A_LOST_END)) {
+            return List.of();
+        }
+        StreamInfo stream = view.catalog().stream(heir.streamId());
+        return stream.schema().isDerived() && stream.createdAt() < resumedAt
+                ? List.of(new Gap(heir.completeFrom(), resumedAt))
+                : List.of();
+    }
+
+    /** The end of the last lost end that was named by this time, or 0. */
+    private long lastResumedBy(long time) {
+        return all.stream()
+                .filter(loss -> loss.shard() == null && loss.at() <= time)
                 .mapToLong(Change.LossNamed::at)
                 .max()
                 .orElse(0);
-        long lostBefore = held.unheld().endAt(resumedAt, view);
-        return lostBefore > query.givesEndsAfter() ? List.of(new Gap(query.givesEndsAfter(), lostBefore)) : List.of();
     }
 
     /** This time, or the start of the lost end that it lies in. */
