@@ -8,6 +8,7 @@
 4. Do the brief's 300 machines pass once the drivers are warm and subscribers have homes, and what does each race gain there? On 48 nearly every node has a duty, so a race has no idle node to go to.
 5. With measured time made cheaper, do 48 machines hold the storm on it, as they do on arrival time?
 6. Do 1,008 nodes keep their leader, and mark nothing? Only that many show what their reports, ticks and registrations cost.
+7. Does the brief's run pass on new nodes, after the deletions and the change to the warm-up? Both could cost it, and only its own size can say.
 
 ## The method
 
