@@ -25,3 +25,18 @@ These are the means of each 10 s of the last run.
 | MB written | 437 | 436 | 449 | 374 | 507 | 450 | 434 | 386 | 536 | 444 | 384 | 391 |
 | MB discarded | 25 | 86 | 246 | 377 | 457 | 445 | 327 | 391 | 566 | 412 | 321 | 463 |
 | Idle cores, of 8 | 2.4 | 2.5 | 2.8 | 2.7 | 2.3 | 2.6 | 3.1 | 3.2 | 2.2 | 2.8 | 3.4 | 3.1 |
+
+## Rates that last
+
+These ran one after another on one VM, at d94c37d9, without the probe. The VM waited for its host for at most 3 s in a round. Rates between these and 20M/s were not searched, apart from one run at 12M/s on a badly robbed VM, whose worst 5 s had 4,031 ms.
+
+| Time | Rate | Seed | Worst 5 s | The calm's | Acks | Nodes' cores | Passed |
+|---|---|---|---|---|---|---|---|
+| Arrival | 10M | 721668 | 115 | 139 | 34 | 4.10 | Yes |
+| Arrival | 10M | 627219 | 115 | 141 | 39 | 4.30 | Yes |
+| Arrival | 10M | 714730 | 100 | 165 | 37 | 4.25 | Yes |
+| Measured | 4M | 241955 | 222 | 206 | 61 | 4.89 | Yes |
+| Measured | 4M | 155073 | 293 | 263 | 69 | 5.04 | Yes |
+| Arrival, for 20 s, on the first version, ef3217d | 2M | 924175 | 8,255 | | 2,997 | 6.40 | No |
+
+[The runs of 20 s on measured time](../cost-of-measured-time.md#where-the-time-goes) are beside their causes.
