@@ -31,6 +31,17 @@
 - Python's `append` takes a list, and the whole producer then fails.
 - Remembered points keep a sixth of the heap outside every share. [The audit of memory](what-grows-with-input.md) did not cover sinks, reducers, alarms, tables or clients.
 
+## The storm's targets
+
+| Target | Now | What stands in the way |
+|---|---|---|
+| Measured time on 4 cores at 2M/s, and a leader's restart within 1 s | 4.1 to 4.8 cores. The restart makes results over 20 s late | [Waiting panes](cost-of-measured-time.md#what-stands-in-the-way), and Y2 |
+| 48 machines on measured time: no late row, and within a fifth of arrival time's delay | No late row, and three fifths slower | [Busier homes, and the closing of large shards](the-storm-on-fleets.md#48-machines-on-both-kinds-of-time) |
+| 20M/s for 120 s | 10M/s passes three times of three | [The disk's slow spells](lasting-storm.md) |
+| Under 300 ms when offered twice as much | About 600 ms, and 17 to 28 s on measured time | [Full cores, and refusals that prolong a hold](overload-on-shared-cores.md) |
+| The brief's 300 machines, from when they are ready | The storm holds 209 to 259 ms, and the calm has 325 to 367 | [A new cluster's first seconds](the-storm-on-fleets.md#300-machines-again) |
+| 1,008 nodes with no marks and no change of leader | 3 changes in 4 minutes, and 99% marked | [Real stalls on crowded hosts](the-storm-on-fleets.md#1008-nodes) |
+
 ## Checks that are owed
 
 - [The judge](judge-of-marks.md) has not had its 500 simulated seeds and five real ones. It knows no layers, joins or timers, and has replaced no older check. Its real runs had needless marks, which are untraced.

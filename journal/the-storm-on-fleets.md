@@ -148,3 +148,41 @@ The median host was half idle and lost 4% of its time, but a tenth lost over 20%
 What stands in the way is the serial collector's pauses on every node that serves, and that every node applies every tick. We did not try fewer, larger nodes, or another collector.
 
 An earlier run of 240 nodes on 48 two-core VMs, before the lead's new rules, had no idle time and collapsed at 0.4M/s. It showed the causes of [the lead's changes](bugs/0.7.0-y7-the-lead-never-settles.md).
+
+## 48 machines on both kinds of time
+
+Each row is one run from 2M to 10M records a second, after measured time had been made cheaper. Rows of one fleet ran in this order. The first had 12 drivers, and the second 10.
+
+| Fleet, build | Time | Nodes | The storm's median second; its worst 5 s | The calm's worst 5 s | Cores that folded | Late records | Windows marked | Verdict |
+|---|---|---|---|---|---|---|---|---|
+| First, bd9905ec | Measured | New | Seconds; 27,007 | 3,487 | 11.5 | 90M | 62% | Failed |
+| | Arrival | Used | 203; 246 | 285 | 3.3 | | None | **Passed** |
+| First, with [the new warm-up](warm-up.md#measured-time) | Measured | New | 319; 435 | 643 | 5.1 | None | None | Failed |
+| | Measured | Used | 334; 567 | 735 | 5.1 | None | 178 | Failed |
+| Second, 62eae1cd | Measured | New | 425; 571 | 1,319 | 4.8 | None | 141 | Failed |
+| | Arrival | Used | 619; 1,279 | 799 | 3.1 | | 54% | Failed |
+
+So the collapse is gone, but measured time is about three fifths slower than arrival time on the first fleet, where a fifth was asked. Its homes are busier, so the slowest request takes 130 ms and not 95. And the shard with the sums by meter closes 70 to 100 ms after its last partial.
+The second fleet had a quicker closing, and cannot judge it: its median node lost 12 to 14% of its time, and a driver lost 63% in the last run.
+
+Ten further runs on these fleets came to nothing. In most, a slow driver was still warming up at the start. One warm-up took 89 s, where 25 to 45 is usual.
+
+## 300 machines again
+
+These are of cb2b9cb8 as it is built, after the deletions and the new warm-up, on other hosts. The first run began 30 s after the cluster was ready, and the second used the same nodes. The median node lost no time, and the 15 drivers of 16 that we have figures for lost at most 6%. **Both failed the verdict.**
+
+| Delays in ms | Arrival time, 20 + 30 s, seed 91101 | Measured time, the same, seed 91102 |
+|---|---|---|
+| The storm's median second; its worst 5 s | 140; 209 | 190; **355** |
+| The calm's worst 5 s | **367** | 277 |
+| An ack: typical; slowest 1% | 40; 75 | 42; 84 |
+| A second's slowest request, until accepted | 73; 149 | 80; 251 |
+| From the window's end until decoded | 40; 71 | 52; 150 |
+| Cores: folding; windows; all | 3.4; 0.6; 24 | 4.8; 1.5; 26 |
+| A replica's messages a second | 620 | 763 |
+| Marks; changes of leader under load | None; none | None; none |
+
+A replica sent half as many messages as before the deletions. On arrival time only the load's third to fifth seconds passed 300 ms. In two of them a home took about 200 ms to close a batch, and one fold ended 304 ms late. We take that for cold code, and did not trace it.
+On measured time three of the storm's first seven seconds passed it.
+
+The fleets of this file cost 579 core-hours.
