@@ -60,6 +60,15 @@ These are of commit cf0aa4493 on a quiet 32-core VM, with `bench storm --nodes 3
 Two later runs of 7c0757d7, with 8 cores for the nodes on a shared machine, did not collapse at the kill: it stalled acks for 1.5 and 0.3 s. Both were 23 to 26 s late after the return, with no late row.
 In the second, the returning node took 3 to 5 of the 8 cores for 8 s before it took a record, about 2 of them in its compilers. The others then answered late, a hold began, and intake fell to a third while requests waited for credit. The hold outlasted the load.
 
+The same command then ran alternately with 0.6.0, alone on a quiet VM. All six runs failed, and no result was wrong or missing. The VM waited 118 s for its host in 0.6.0's first run, and under 1 s in the others.
+
+| Build | Seeds | The worst 5 s, ms | Acks stalled from the kill, ms | Records late |
+|---|---|---|---|---|
+| 0.6.0 | 317130; 625058; 935620 | 70,143; 26,495; 42,239 | 83,907; 680; 28,237 | 78M; none; 14M |
+| d94c37d9 | 227088; 468660; 469192 | 29,951; 26,367; 25,855 | 24,061; 19,894; 17,300 | 17M; 1,774; 2,791 |
+
+So recovery is no better than it was. 0.6.0 can stall from the kill too, so a regression is neither shown nor ruled out.
+
 ## What a fault costs beside 0.6.0
 
 Three storms ran side by side on a quiet 32-core VM, each with three nodes on 8 cores and 2 million records a second, which made all of them slow. The releases ran alternately. The figure is the worst second's p99, in ms.
